@@ -50,10 +50,10 @@ def test_every_feature_and_model_option_is_drawn():
     assert set(FEATURE_OPTIONS) == set(~COMMAND_FEATURES)
     drawn = {name for options in FEATURE_OPTIONS.values() for name in options}
     options = {field.name for field in structs.fields(ModelSpecification)}
-    # Each model draws the first three, and `mean_bounds` changes no fit.
+    # Each model draws the first two, and `mean_bounds` changes no fit.
     options -= {"graphs", "frozen_refits"}  # those of wide factors; see tests/programs/wide
     options -= {"tables", "models", "attachments"}  # see tests/programs/attachments
-    assert options - drawn == {"formula", "link", "power", "mean_bounds"}
+    assert options - drawn == {"formula", "link", "mean_bounds"}
 
 
 @pytest.mark.parametrize("features", PAIRS, ids=lambda features: features.name)

@@ -22,6 +22,7 @@ FEATURE_OPTIONS = {
     Feature.DISPERSION: {"dispersion": "pearson"},
     Feature.IDENTITY_LINK: {"family": "gaussian", "response": "margin"},
     Feature.ESTIMATED_SHAPE: {"family": "negative_binomial", "shape": "auto", "response": "counts"},
+    Feature.ESTIMATED_POWER: {"family": "tweedie", "power": "auto", "response": "loss"},
     Feature.ALPHA: {"alpha": 2e-3, "l1_ratio": 0.5},
     Feature.ALPHA_PATH: {"alpha": [3e-2, 1e-3], **_FOLDS},
     Feature.CREDIBILITY: {"term": "C(code, credibility=40)"},

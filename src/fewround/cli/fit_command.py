@@ -39,7 +39,7 @@ def parse_job_reference(text: str) -> Fit | str:
         raise UsageError(f"cannot read {text}: {error.strerror}") from error
 
 
-def parse_shape(text: str) -> float | str:
+def parse_family_parameter(text: str) -> float | str:
     return text if text == "auto" else parse_finite_number(text)
 
 
@@ -97,8 +97,8 @@ MODEL_OPTIONS: Options = {
         "poisson (default), binomial, gamma, tweedie, gaussian, negative_binomial",
     ),
     "link": (str, "NAME", "for binomial: logit (default), probit or cloglog"),
-    "power": (parse_finite_number, "NUMBER", "the Tweedie variance power, between 1 and 2"),
-    "shape": (parse_shape, "NUMBER|auto", "the negative binomial shape; auto estimates it"),
+    "power": (parse_family_parameter, "NUMBER|auto", "the Tweedie power, between 1 and 2"),
+    "shape": (parse_family_parameter, "NUMBER|auto", "the negative binomial shape"),
     "exposure": (str, "COLUMN", "enters as the offset log(COLUMN)"),
     "offset": (str, "COLUMN", "added to the linear predictor"),
     "weights": (str, "COLUMN", "variance weights"),

@@ -24,6 +24,7 @@ from fewround.passes.inference.clusters import (
 )
 from fewround.passes.inference.dense_sums import DenseSumsRequest
 from fewround.passes.inference.likelihood import LikelihoodRequest
+from fewround.passes.inference.power import PowerRequest
 from fewround.passes.inference.score_products import RandomInformationRequest, ScoreProductsRequest
 from fewround.passes.newton.determinant_gradient import DeterminantGradientRequest
 from fewround.passes.newton.diagnosis import DiagnosisRequest
@@ -88,6 +89,7 @@ AnyRequest = (
     | SegmentLevelsRequest
     | SeparationRequest
     | ShapeRequest
+    | PowerRequest
     | SketchRequest
     | TaskCountRequest
     | StoredBindingRequest

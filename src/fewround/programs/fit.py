@@ -25,6 +25,7 @@ from fewround.programs.inference.coefficients import (
     list_covariances,
 )
 from fewround.programs.inference.likelihood import assess_fit
+from fewround.programs.inference.power import estimate_power
 from fewround.programs.inference.sandwich import (
     check_cluster_column,
     compute_covariance,
@@ -140,12 +141,12 @@ def fit_design(
         choose_quorum_share(sampling) if has_fits else QUORUM_SHARE,
     )
     objective = yield from add_saturated_likelihoods(objective)
-    tolerance, validation, shape_estimate = options.tolerance, None, None
+    tolerance, validation, parameter_estimate = options.tolerance, None, None
     if specification.has_path:
         objective, validation = yield from select_alpha(objective, tolerance)
     if start is None or has_dispersion_feedback(objective):
         pilot = yield from find_pilot(objective, summary, settings)
-        if specification.shape != "auto" and not is_wide:
+        if not specification.estimates_family_parameter and not is_wide:
             pilot = yield from correct_pilot(pilot, summary, tolerance)
     else:
         entry = PilotEntry(method="start", order=None, start=start.job_id)
@@ -155,10 +156,14 @@ def fit_design(
         return (yield from fit_wide_terms(bound, pilot, entry, start, doubts, tolerance))
     arguments = (pilot.objective, pilot.estimate, tolerance, doubts)
     if specification.shape == "auto":
-        convergence, shape_estimate = yield from estimate_shape(*arguments)
+        convergence, parameter_estimate = yield from estimate_shape(*arguments)
+    elif specification.power == "auto":
+        convergence, parameter_estimate = yield from estimate_power(*arguments)
     else:
         convergence = yield from run_rounds(*arguments, pilot.hessian_sampling, pilot.tail_sampling)
-    fit = yield from describe_fit(bound, convergence, entry, options, shape_estimate, validation)
+    fit = yield from describe_fit(
+        bound, convergence, entry, options, parameter_estimate, validation
+    )
     fit.manifest.next_basis = create_first_basis(convergence)
     return fit
 
@@ -168,11 +173,12 @@ def describe_fit(
     convergence: Convergence,
     pilot: PilotEntry,
     options: FitOptions,
-    shape_estimate: ShapeEstimate | None = None,
+    parameter_estimate: ShapeEstimate | None = None,
     validation: CrossValidation | None = None,
 ) -> Steps[FitResult]:
     """Run all that follows the rounds."""
     objective, solution = convergence.objective, convergence.solution
+    shape_estimate = parameter_estimate if objective.family.parameter_name == "shape" else None
     check_coefficient_precision(objective, solution, options.tolerance)
     figures = yield from assess_fit(objective, solution)
     if face := find_solution_face(solution):
@@ -188,7 +194,7 @@ def describe_fit(
     step, row_count = solution.penalized, objective.totals.observation_count
     parameter_count = len(coefficients) if step is None else float(step.degrees_of_freedom.sum())
     aic, bic = compute_information_criteria(
-        figures.log_likelihood, parameter_count + bool(shape_estimate), row_count
+        figures.log_likelihood, parameter_count + bool(parameter_estimate), row_count
     )
     result = FitResult(
         model=objective.design.specification,
@@ -215,6 +221,7 @@ def describe_fit(
         sketch_error=covariance.sketch_error,
         cluster_count=covariance.cluster_count,
         shape_estimate=shape_estimate,
+        power_estimate=None if shape_estimate else parameter_estimate,
         holdout=holdout,
         cross_validation=validation,
         sparse_periods=list_sparse_periods(

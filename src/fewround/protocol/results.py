@@ -379,7 +379,7 @@ class RefitChanges(Record, kw_only=True):
 
 
 class ShapeEstimate(Record, kw_only=True):
-    """Of a `model.shape` that is the maximum likelihood estimate. Both hold the means fixed."""
+    """Of a `model.shape` or `model.power` by maximum likelihood. Both hold the means fixed."""
 
     standard_error: float
     estimated_drift: float  # the next Newton step, in standard errors; an estimate, not a bound
@@ -532,6 +532,7 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
     sketch_error: float | None = None
     cluster_count: Count | None = None
     shape_estimate: ShapeEstimate | None = None
+    power_estimate: ShapeEstimate | None = None
     holdout: HoldoutFigures | None = None
     cross_validation: CrossValidation | None = None
     sparse_periods: list[SparsePeriod] | None = None  # any other default would change checksums
@@ -592,10 +593,11 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
             raise ValueError("the model has no link")
         if (
             self.model.has_path
-            or self.model.shape == "auto"
+            or self.model.estimates_family_parameter
+            or (self.power_estimate and not self.model.power)
             or (self.shape_estimate and not self.model.shape)
         ):
-            raise ValueError("the model lacks its chosen alpha or its estimated shape")
+            raise ValueError("the model lacks its chosen alpha or its estimated shape or power")
         if not self.row_count or (self.holdout and not self.holdout.row_count):
             raise ValueError("the fit or its holdout has no rows")
 

@@ -75,6 +75,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
 def extract_saved_fit(fit: FitResult) -> SavedFit:
     manifest = fit.manifest
     model = structs.replace(fit.model, folds=None, fold_by=None)  # a refit does not select again
+    model = structs.replace(model, power="auto") if fit.power_estimate else model
     return SavedFit(
         job_id=fit.job_id,
         dataset=manifest.dataset,

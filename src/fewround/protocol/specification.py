@@ -22,7 +22,7 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     formula: str
     family: str = "poisson"
     link: str | None = None  # None selects the family's link
-    power: float | None = None  # Tweedie
+    power: float | Literal["auto"] | None = None  # Tweedie. A result has the estimate for "auto".
     # Negative binomial: variance = mean + mean**2 / shape. A result has the estimate for "auto".
     shape: float | Literal["auto"] | None = None
     exposure: str | None = None
@@ -68,6 +68,10 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
     @property
     def has_path(self) -> bool:
         return isinstance(self.alpha, tuple | str)
+
+    @property
+    def estimates_family_parameter(self) -> bool:
+        return "auto" in (self.power, self.shape)
 
     def create_in_scope(self, formula: str, **options: Any) -> "ModelSpecification":
         """Return another model, whose expressions may name the tables and models of this one."""

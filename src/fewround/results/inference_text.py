@@ -95,9 +95,11 @@ def describe_inference(fit: FitResult) -> list[str]:
             f"There is no standard error for {abbreviate_names(withheld)}: each estimate depends"
             f" on a single {unit} that the model fits exactly, so its variance cannot be measured."
         )
-    if fit.shape_estimate is not None:
-        sentences.append(
-            f"The shape {model.shape:.6g} is a maximum likelihood estimate with the standard error"
-            f" {fit.shape_estimate.standard_error:.3g}. The drift bound holds at that shape."
-        )
+    for name, estimate in (("shape", fit.shape_estimate), ("power", fit.power_estimate)):
+        if estimate is not None:
+            sentences.append(
+                f"The {name} {getattr(model, name):.6g} is a maximum likelihood estimate with the"
+                f" standard error {estimate.standard_error:.3g}. The drift bound holds at that"
+                f" {name}."
+            )
     return sentences

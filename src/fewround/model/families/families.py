@@ -148,7 +148,7 @@ FAMILIES_BY_NAME = {
     family.name: next(first for first in FAMILIES if first.name == family.name)
     for family in FAMILIES
 }
-_INITIAL_SHAPE = 1.0  # stands for "auto" until a fit has replaced it
+_INITIAL_PARAMETERS = {"power": 1.5, "shape": 1.0}  # for "auto", until a fit has replaced it
 
 
 def get_family(specification: ModelSpecification) -> Family:
@@ -180,8 +180,8 @@ def get_family(specification: ModelSpecification) -> Family:
 
 
 def _bind_parameter(family: Family, specification: ModelSpecification) -> Family:
-    shape = _INITIAL_SHAPE if isinstance(specification.shape, str) else specification.shape
-    for name, value in (("power", specification.power), ("shape", shape)):
+    for name, setting in (("power", specification.power), ("shape", specification.shape)):
+        value = _INITIAL_PARAMETERS[name] if isinstance(setting, str) else setting
         if name != family.parameter_name:
             if value is not None:
                 message = f"The {family.name} family has no {name}. Omit it, or change the family."
@@ -190,12 +190,11 @@ def _bind_parameter(family: Family, specification: ModelSpecification) -> Family
         lower, upper = family.parameter_range
         if value is None or not lower < value < upper:
             limit = "finite" if math.isinf(upper) else f"less than {upper:g}"
-            alternative = ", or 'auto'" if name == "shape" else ""
             given = "none was given" if value is None else f"it is {value:g}"
             raise RefusalError(
                 "invalid_model",
                 f"The {family.name} family needs a {name} that is greater than {lower:g}"
-                f" and {limit}{alternative}, but {given}.",
+                f" and {limit}, or 'auto', but {given}.",
                 [name],
             )
         family = replace(family, parameter=float(value))

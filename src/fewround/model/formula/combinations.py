@@ -29,6 +29,7 @@ class Feature(Flag):
     DISPERSION = auto()
     IDENTITY_LINK = auto()
     ESTIMATED_SHAPE = auto()
+    ESTIMATED_POWER = auto()
     ALPHA = auto()
     ALPHA_PATH = auto()
     CREDIBILITY = auto()
@@ -89,10 +90,10 @@ CONFLICTS = (
     ),
     Conflict(
         Feature.ALPHA_PATH,
-        Feature.ESTIMATED_CREDIBILITY | Feature.ESTIMATED_SHAPE,
+        Feature.ESTIMATED_CREDIBILITY | Feature.ESTIMATED_SHAPE | Feature.ESTIMATED_POWER,
         ("alpha",),
-        "A path of `alpha` needs a fixed credibility and a fixed shape. Estimate them in a fit with"
-        " one `alpha`, and write those values instead of auto.",
+        "A path of `alpha` needs a fixed credibility and a fixed shape or power. Estimate them in a"
+        " fit with one `alpha`, and write those values instead of auto.",
     ),
     Conflict(
         Feature.ALPHA_PATH,
@@ -134,6 +135,7 @@ WIDE_CONFLICTS = (
     (Feature.CLUSTER, "`cluster`", "Omit it."),
     (Feature.ROBUST_COVARIANCE, "a robust `covariance`", "Omit it."),
     (Feature.ESTIMATED_SHAPE, "an estimated `shape`", "State the shape as a number."),
+    (Feature.ESTIMATED_POWER, "an estimated `power`", "State the power as a number."),
     (Feature.TERMS_COMMAND, "`terms`", "Compare fits by their `holdout`."),
 )
 
@@ -158,6 +160,7 @@ def collect_features(
         Feature.DISPERSION: specification.dispersion is not None,
         Feature.IDENTITY_LINK: get_family(specification).link == "identity",
         Feature.ESTIMATED_SHAPE: specification.shape == "auto",
+        Feature.ESTIMATED_POWER: specification.power == "auto",
         Feature.ALPHA: bool(specification.alpha) and not specification.has_path,
         Feature.ALPHA_PATH: specification.has_path,
         Feature.CREDIBILITY: bool(strengths - {"auto"}),

@@ -82,7 +82,7 @@ def _evaluate_log_link(
     """Return the variance, d log(variance) / d log(mean), and the unit deviance."""
     if specification.family == "gamma":
         return mean * mean, 2.0, 2 * (y / mean - np.log(y / mean) - 1)
-    if (power := specification.power) is not None:
+    if isinstance(power := specification.power, int | float):
         variance = mean**power
         saturated = y ** (2 - power) / ((1 - power) * (2 - power))
         fitted = mean / variance * (y / (1 - power) - mean / (2 - power))

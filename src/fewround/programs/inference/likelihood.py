@@ -57,6 +57,15 @@ def assess_fit(objective: Objective, solution: Solution | FittedEstimate) -> Ste
     return replace(figures, actual_over_expected=ratio)
 
 
+def profile_dispersion(objective: Objective, deviance: float) -> Steps[GoodnessOfFit]:
+    """Return the log-likelihood of any means that have `deviance`, at its best dispersion."""
+    solution = FittedEstimate(np.zeros(0), deviance, 0.0)
+    if not (indices := _choose_grid(objective, solution)):
+        return GoodnessOfFit()
+    sums = yield from _run_pass(objective, indices, None)
+    return (yield from _maximize_likelihood(objective, solution, indices, sums))
+
+
 def _choose_grid(objective: Objective, solution: Solution | FittedEstimate) -> range:
     """Center the grid on the saddlepoint estimate: the deviance per row that has a density."""
     family = objective.family

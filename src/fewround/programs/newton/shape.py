@@ -5,12 +5,13 @@ The coefficients are certified at the reported shape.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import replace
 
 from msgspec import structs
 
 from fewround.errors import RefusalError
-from fewround.model.families.families import get_family
+from fewround.model.families.families import Family, get_family
 from fewround.passes.newton.shape import ShapeRequest
 from fewround.programs.newton.driver import RoundOutcome
 from fewround.programs.newton.objective import Objective
@@ -29,33 +30,62 @@ _PRECISE_ITERATION_LIMIT = 8  # after it, the remaining steps are rounding error
 # Relative to a mean response of at least 1. Beyond it, the variance is Poisson's within 0.01%.
 _MAXIMUM_SHAPE = 1e4
 
+# From an objective, the estimate of the means and the number of earlier calls.
+ParameterSearch = Callable[
+    [Objective, FloatArray, int], Steps[tuple[Objective, ShapeEstimate | None]]
+]
+
 
 def estimate_shape(
     objective: Objective, estimate: FloatArray, tolerance: float, doubts: Doubts
 ) -> Steps[tuple[Convergence, ShapeEstimate]]:
     """Iterate from `estimate` and the shape of `objective`. The result's design has the shape."""
-    if not objective.totals.has_events:
-        message = "Every response is 0, so the shape has no estimate. Give the shape as a number."
+
+    def maximize_likelihood(
+        objective: Objective, estimate: FloatArray, index: int
+    ) -> Steps[tuple[Objective, ShapeEstimate | None]]:
+        is_precise = 0 < index < _PRECISE_ITERATION_LIMIT
+        return maximize_shape_likelihood(
+            objective, estimate, tolerance, is_first=not index, is_precise=is_precise
+        )
+
+    convergence, result = yield from alternate_with_rounds(
+        objective, estimate, tolerance, doubts, maximize_likelihood
+    )
+    if result is None:
+        message = (
+            "The responses vary no more than Poisson counts, so the likelihood has no maximum at a"
+            " finite shape. Use the poisson family."
+        )
         raise RefusalError("not_converged", message, ["shape"])
+    return convergence, result
+
+
+def alternate_with_rounds(
+    objective: Objective,
+    estimate: FloatArray,
+    tolerance: float,
+    doubts: Doubts,
+    maximize_likelihood: ParameterSearch,
+) -> Steps[tuple[Convergence, ShapeEstimate | None]]:
+    """Run rounds until `maximize_likelihood` keeps the family's parameter at their estimate."""
+    if not objective.totals.has_events:
+        name = str(objective.family.parameter_name)
+        message = (
+            f"Every response is 0, so the {name} has no estimate. Give the {name} as a number."
+        )
+        raise RefusalError("not_converged", message, [name])
     rounds: list[RoundOutcome] = []
     convergence = None
     for index in range(ALTERNATION_LIMIT):
-        shape, is_precise = objective.family.parameter, 0 < index < _PRECISE_ITERATION_LIMIT
-        objective, result = yield from maximize_shape_likelihood(
-            objective, estimate, tolerance, is_first=convergence is None, is_precise=is_precise
-        )
-        if convergence is not None and objective.family.parameter == shape:
-            if result is None:
-                message = (
-                    "The responses vary no more than Poisson counts, so the likelihood has no"
-                    " maximum at a finite shape. Use the poisson family."
-                )
-                raise RefusalError("not_converged", message, ["shape"])
+        parameter = objective.family.parameter
+        objective, result = yield from maximize_likelihood(objective, estimate, index)
+        if convergence is not None and objective.family.parameter == parameter:
             return replace(convergence, objective=objective, rounds=rounds), result
         convergence = yield from run_rounds(objective, estimate, tolerance, doubts)
         objective, estimate = convergence.objective, convergence.solution.estimate
         rounds += convergence.rounds
-    raise create_shape_refusal(objective.family.parameter)
+    raise create_parameter_refusal(objective.family)
 
 
 def maximize_shape_likelihood(
@@ -108,9 +138,13 @@ def maximize_shape_likelihood(
         lower, upper = (shape, upper) if slope > 0 else (lower, shape)
         shape *= math.exp(step)
         shape = min(shape if lower < shape < upper else math.sqrt(lower * upper), limit)
-    raise create_shape_refusal(shape)
+    raise create_parameter_refusal(objective.family)
 
 
-def create_shape_refusal(shape: float) -> RefusalError:
-    message = f"The shape did not converge, and was last {shape:.6g}. Give the shape as a number."
-    return RefusalError("not_converged", message, ["shape"])
+def create_parameter_refusal(family: Family) -> RefusalError:
+    name = str(family.parameter_name)
+    message = (
+        f"The {name} did not converge, and was last {family.parameter:.6g}. Give the {name} as a"
+        " number."
+    )
+    return RefusalError("not_converged", message, [name])

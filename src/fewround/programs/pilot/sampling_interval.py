@@ -63,7 +63,7 @@ def choose_sampling(settings: Settings, row_count: int) -> Sampling:
 
 def limit_segment_rows(sampling: Sampling, design: Design) -> Sampling:
     """Return `sampling` with a smaller sample of segments, if a score will remove its noise."""
-    has_score = not is_penalized(design) and design.specification.shape != "auto"
+    has_score = not is_penalized(design) and not design.specification.estimates_family_parameter
     if has_score and sampling.interval >= BREAK_EVEN_INTERVAL:
         row_count = max(
             _SEGMENT_ROWS_PER_PARAMETER * len(design.parameter_names), _SEGMENT_ROW_COUNT

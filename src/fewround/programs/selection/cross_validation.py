@@ -24,7 +24,7 @@ from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.round_sums import RoundSums, Score, add_sums, convert_sums
 from fewround.programs.newton.shape import (
     ALTERNATION_LIMIT,
-    create_shape_refusal,
+    create_parameter_refusal,
     maximize_shape_likelihood,
 )
 from fewround.programs.selection.fold_levels import Substitution, find_substitutions
@@ -118,7 +118,7 @@ def _fit_fold_with_shape(
         setting = replace(setting, objective=objective, estimate=estimate)
         ((result,),) = yield from fit_folds(objective.design, [setting], tolerance, [fold])
         estimate = result.estimate
-    raise create_shape_refusal(objective.family.parameter)
+    raise create_parameter_refusal(objective.family)
 
 
 def describe_folds(

@@ -13,6 +13,7 @@ from fewround.model.design.fusion import index_fused_levels, needs_groups
 from fewround.passes.binding.levels import RowTotals
 from fewround.passes.pilot.sampling import Sampling
 from fewround.passes.pilot.settings import Settings
+from fewround.programs.inference.power import approximate_power
 from fewround.programs.newton.driver import Iteration, State, Verdict, run_newton
 from fewround.programs.newton.newton_step import NewtonStep
 from fewround.programs.newton.shape import maximize_shape_likelihood
@@ -40,6 +41,8 @@ def choose_groups(
         objective, _ = yield from maximize_shape_likelihood(
             objective, estimate, _SHAPE_TOLERANCE, is_first=True
         )
+    elif design.specification.power == "auto":
+        objective = yield from approximate_power(objective, estimate)
     iteration = Iteration(objective, estimate)
     yield from run_newton(SubmodelSource("groups"), [iteration], _assess_step, ROUND_LIMIT)
     if iteration.state is not State.CONVERGED or (step := iteration.step) is None:
