@@ -129,9 +129,10 @@ class SegmentWorker:
         token, content = Token(1, next(self._job_ids), 1, ""), Raw(encode_value(request))
         return Task(token, 0, (0, 0.0), DATASET, tuple(ranges), content, **fields)
 
-    async def commit_rows(self, ranges):
-        """Hash `ranges` as a large delivery, and compare the samples with those of a plain pass."""
-        request = HashRequest(HashSettings(1, ()), 2**52, snapshot_row_count=count_rows(ranges))
+    async def commit_rows(self, ranges, is_large=True):
+        """Hash `ranges` as a delivery, and compare the samples with those of a plain pass."""
+        row_count = count_rows(ranges) if is_large else 0
+        request = HashRequest(HashSettings(1, ()), 2**52, snapshot_row_count=row_count)
         task = self.create_task(request, ranges)
         reply = await self.samples.run_task(task)
         self.end_jobs()

@@ -152,6 +152,19 @@ async def test_late_claims_reuse_the_predictors(create_worker, monkeypatch, disk
 
 
 @run_in_event_loop
+async def test_commit_of_a_night_packs_only_its_late_claims(create_worker):
+    worker = create_worker()
+    await worker.run_job(ranges := await commit_months(worker))
+    (former,) = worker.records
+    restated, new = worker.write_months([1], [5], claim_version=1), worker.write_months([1], [6])
+    await worker.commit_rows(restated + new, is_large=False)
+    assert set(worker.records[-1].sources) == {*ranges[:-1], *restated}
+    assert worker.records[-1].buffers[0] == former.buffers[0]
+    assert worker.reader.list_cached_blocks() == {rows[0] for rows in restated + new}
+    assert await worker.run_job(ranges[:-1] + restated + new) == ROW_COUNT
+
+
+@run_in_event_loop
 @pytest.mark.parametrize("row", [0, 2 * ROW_COUNT - 1])
 @pytest.mark.parametrize("name", ["x", "z"])
 async def test_one_changed_predictor_prevents_the_reuse(create_worker, name, row):

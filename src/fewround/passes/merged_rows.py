@@ -31,7 +31,7 @@ from fewround.passes.sparse_rows import (
 from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import Aggregate, FloatArray, Result, merge_aggregates, pack_result
 from fewround.protocol.rows import Batch
-from fewround.segments.derived import hash_mask, load_derived
+from fewround.segments.derived import hash_mask, load_derived, load_slot_derived
 from fewround.segments.format import SPARSE_ROLES, Segment, SegmentHints
 from fewround.segments.reader import iterate_entry_rows
 
@@ -118,7 +118,9 @@ class MergedRowsRequest(DesignRequest[Result], frozen=True):
                 request = replace(self, design=design)
             key = request.compute_key(), hash_mask(selection.is_selected)
             compute = partial(request._sum_merged_rows, selection, check_interrupt)
-            aggregates.append(load_derived(segment, key, compute))
+            has_sparse_role = list_role_names(segment, request.list_columns(), *SPARSE_ROLES)
+            load = load_derived if has_sparse_role else load_slot_derived
+            aggregates.append(load(segment, key, compute))
             for batch in iterate_sparse_rows(selection, sparse_names, names, check_interrupt):
                 ones, defaults = np.ones(batch.row_count), clear_sparse_columns(segment, batch)
                 batches = [(batch, ones), (defaults, -ones)]

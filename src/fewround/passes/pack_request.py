@@ -5,7 +5,20 @@ from fewround.protocol.exchange import Request
 from fewround.segments.format import SegmentHints
 
 
-class PackRequest(Request[HashResult], frozen=True):
+class _LocalRequest(Request[HashResult], frozen=True):
+    def create_result(self) -> HashResult:
+        return HashResult()
+
+    @property
+    def has_next_task(self) -> bool:
+        return False
+
+    @property
+    def is_idle_work(self) -> bool:
+        return True
+
+
+class PackRequest(_LocalRequest, frozen=True):
     """Packs the task's rows, whether or not segments have them. A failure only leaves them out."""
 
     hints: SegmentHints
@@ -13,9 +26,16 @@ class PackRequest(Request[HashResult], frozen=True):
     hashing: HashRequest | None = None  # of a commit, which shares the decode and gives the reply
     is_replica: bool = False  # True writes the segments to free disk space, and loads none
     is_concurrent: bool = False  # True shares the core with jobs, instead of waiting for them
+    adds_rows: bool = True  # False only replaces the claims of sources that a segment has
 
-    def create_result(self) -> HashResult:
-        return HashResult()
+    def list_cached_names(self) -> frozenset[str]:
+        """Return the columns that a commit leaves in the cache, for the checks of a night's files.
+
+        Those of many responses would not fit, and each is decoded quickly.
+        """
+        if not self.hashing or self.hashing.snapshot_row_count:
+            return frozenset()
+        return self.hints.list_names() - (self.hints.response_names if self.adds_rows else set())
 
     @property
     def is_divisible(self) -> bool:
@@ -26,30 +46,11 @@ class PackRequest(Request[HashResult], frozen=True):
         return self.hashing is None and self.names is not None
 
     @property
-    def has_next_task(self) -> bool:
-        return False
-
-    @property
-    def is_idle_work(self) -> bool:
-        return True
-
-    @property
     def waits_for_core(self) -> bool:
         return not self.is_concurrent
 
 
-class LoadRequest(Request[HashResult], frozen=True):
+class LoadRequest(_LocalRequest, frozen=True):
     """Reads and verifies the segments of the task's rows that have the columns `names`."""
 
     names: frozenset[str]
-
-    def create_result(self) -> HashResult:
-        return HashResult()
-
-    @property
-    def has_next_task(self) -> bool:
-        return False
-
-    @property
-    def is_idle_work(self) -> bool:
-        return True

@@ -50,6 +50,7 @@ class StoredItem(Struct, frozen=True, array_like=True):
 
 class _MainFooter(Struct):
     column_names: tuple[str, ...]
+    first_source: RowRange
     plan: ColumnPlan
     entries: Entries
     merged_row_count: int

@@ -11,27 +11,38 @@ import xxhash
 from numpy.typing import NDArray
 
 from fewround.lru import LruCache
-from fewround.segments.format import Segment
+from fewround.segments.format import Entries, Segment
 
-# It holds the sample, and the sampled events of a few responses.
+# Of each of two caches. One has the sample, and the other the events of the responses.
 _MINIMUM_CAPACITY_BYTES = 2**20
-_MAXIMUM_CAPACITY_BYTES = 2**26
+_MAXIMUM_CAPACITY_BYTES = 3 * 2**24
 _CAPACITY_BYTES_PER_ROW = 64  # the sample of a small dataset has most of its rows
 _OBJECT_BYTES = 64
 
 _Value = TypeVar("_Value")
 
-_caches: WeakKeyDictionary[Segment, LruCache[Hashable, tuple[Any, int]]] = WeakKeyDictionary()
+_caches = WeakKeyDictionary[Segment | Entries, LruCache[Hashable, tuple[Any, int]]]()
 _lock = threading.Lock()
 
 
 def load_derived(segment: Segment, key: Hashable, compute: Callable[[], _Value]) -> _Value:
     """Return `compute()`, which must depend only on `segment` and `key`, and not refer to it."""
+    return _load_value(segment, segment, key, compute)
+
+
+def load_slot_derived(segment: Segment, key: Hashable, compute: Callable[[], _Value]) -> _Value:
+    """Like `load_derived`, for a value of the main buffer alone, which outlives late claims."""
+    return _load_value(segment, segment.entries, key, compute)
+
+
+def _load_value(
+    segment: Segment, owner: Segment | Entries, key: Hashable, compute: Callable[[], _Value]
+) -> _Value:
     with _lock:
-        if (cache := _caches.get(segment)) is None:
+        if (cache := _caches.get(owner)) is None:
             capacity = _MINIMUM_CAPACITY_BYTES + _CAPACITY_BYTES_PER_ROW * segment.row_count
             cache = LruCache(min(capacity, _MAXIMUM_CAPACITY_BYTES), lambda entry: entry[1])
-            _caches[segment] = cache
+            _caches[owner] = cache
     if (entry := cache.get_value(key)) is None:
         value = compute()
         cache.put_value(key, entry := (value, _count_bytes(value)))

@@ -66,7 +66,7 @@ class ColumnPlan:
         return [name for name, role in self.roles.items() if role in roles]
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Entries:
     """The entries of a segment. Each array and column has one row for each."""
 
@@ -159,6 +159,7 @@ class Segment:
 
     sources: tuple[RowRange, ...]
     column_names: tuple[str, ...]  # of every source's block
+    first_source: RowRange  # when it was built; it seeds the draws of slots
     plan: ColumnPlan
     entries: Entries
     merged_row_count: int  # of all parts

@@ -137,6 +137,7 @@ class Packer:
         self._flow.finish_records()
         self._writer.write_footer(
             column_names=self._column_names,
+            first_source=self._sources[0],
             plan=self._plan,
             entries=self._entries.create_entries(),
             merged_row_count=self._merged_row_count,

@@ -20,7 +20,7 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Batch, Column
 from fewround.segments.boosts import BoostRule, Boosts, create_boost_rule
 from fewround.segments.codes import join_columns, repeat_row
-from fewround.segments.derived import hash_mask, load_derived
+from fewround.segments.derived import hash_mask, load_derived, load_slot_derived
 from fewround.segments.format import LANE_COUNT, SPARSE_ROLES, Part, Segment
 from fewround.segments.reader import find_sparse_rows, read_sparse_column
 from fewround.segments.statistics import Mask, find_first_steps, list_key_values
@@ -91,8 +91,13 @@ def sample_rows(
     """
     key = "slots", hash_mask(is_entry_selected), interval, is_boosted
     compute = partial(_draw_slots, segment, is_entry_selected, interval, is_boosted)
-    draw = load_derived(segment, key, compute)
-    return _create_rows(segment, key, draw.intervals, names, partial(_gather_slots, segment, draw))
+    draw = load_slot_derived(segment, key, compute)
+
+    def load_column(name: str) -> Column:
+        load = load_derived if segment.roles[name] in SPARSE_ROLES else load_slot_derived
+        return load(segment, (key, name), partial(_gather_slots, segment, draw, name))
+
+    return _create_rows(segment, key, draw.intervals, names, load_column)
 
 
 def count_sparse_rows(segment: Segment, names: Sequence[str]) -> int:
@@ -109,8 +114,12 @@ def sample_sparse_rows(
     key = "sparse", hash_mask(is_source_selected), interval, sparse_names
     compute = partial(_draw_sparse_rows, segment, is_source_selected, interval, sparse_names)
     draw = load_derived(segment, key, compute)
-    gather_column = partial(gather_sparse_column, segment, draw.rows)
-    return _create_rows(segment, key, draw.intervals, names, gather_column)
+
+    def load_column(name: str) -> Column:
+        gather_column = partial(gather_sparse_column, segment, draw.rows, name)
+        return load_derived(segment, (key, name), gather_column)
+
+    return _create_rows(segment, key, draw.intervals, names, load_column)
 
 
 def gather_sparse_column(segment: Segment, rows: Sequence[RowIndices], name: str) -> Column:
@@ -124,18 +133,18 @@ def _create_rows(
     key: Hashable,
     intervals: NDArray[np.uint32],
     names: Sequence[str],
-    gather_column: Callable[[str], Column],
+    load_column: Callable[[str], Column],
 ) -> SampledRows | None:
     if not len(intervals):
         return None
-    columns = {x: load_derived(segment, (key, x), partial(gather_column, x)) for x in names}
+    columns = {name: load_column(name) for name in names}
     batch = Batch(f"{segment.sources[0]} {key}", 0, len(intervals), columns, segment.column_names)
     return SampledRows(batch, intervals.astype(np.float64))
 
 
 def _create_generator(segment: Segment, *values: object) -> np.random.Generator:
     """Segments with equal formats must not draw the same rows."""
-    text = repr((segment.sources[0], values))
+    text = repr((segment.first_source, values))
     return np.random.default_rng(xxhash.xxh3_64_intdigest(text.encode()))
 
 
@@ -150,7 +159,7 @@ def _list_boost_rules(segment: Segment, is_entry_selected: Mask) -> dict[str, Bo
         }
         return {name: rule for name, rule in rules.items() if rule}
 
-    return load_derived(segment, ("rules", hash_mask(is_entry_selected)), create_rules)
+    return load_slot_derived(segment, ("rules", hash_mask(is_entry_selected)), create_rules)
 
 
 def _draw_slots(

@@ -15,7 +15,7 @@ from fewround.columns.operations import RowIndices, get_entries, index_column, s
 from fewround.columns.row_loops import find_true_indices, find_used_entries, gather_entries
 from fewround.protocol.rows import Column
 from fewround.segments.codes import join_columns, replace_rows
-from fewround.segments.derived import hash_mask, load_derived
+from fewround.segments.derived import hash_mask, load_slot_derived
 from fewround.segments.format import LANE_COUNT, Part, Segment
 
 Mask = NDArray[np.bool_]
@@ -34,7 +34,7 @@ class ColumnValues:
 def list_key_values(segment: Segment, is_entry_selected: Mask) -> dict[str, ColumnValues]:
     """Return the values of each key column. At least one selected entry must have a row."""
     key = "values", hash_mask(is_entry_selected)
-    return load_derived(segment, key, partial(_list_key_values, segment, is_entry_selected))
+    return load_slot_derived(segment, key, partial(_list_key_values, segment, is_entry_selected))
 
 
 def find_first_steps(part: Part) -> NDArray[np.int64]:

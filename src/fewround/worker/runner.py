@@ -190,7 +190,9 @@ class TaskRunner:
         reader = self._reader
         if isinstance(request, PackRequest) and not request.uses_column_cache:
             types = request.hashing.hashed_types if request.hashing else {}
-            reader = reader.create_packing_reader(types, request.hints.list_names())
+            reader = reader.create_packing_reader(
+                types, request.hints.list_names(), request.list_cached_names()
+            )
         elif not request.uses_column_cache:
             reader = reader.create_uncached_reader(request.hashed_types)
         elif not _uses_column_cache(task):

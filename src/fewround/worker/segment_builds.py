@@ -87,6 +87,18 @@ class DatasetSegments:
         missing = self._omit_failed_ranges(missing, (request.hints, request.is_replica))
         return missing if count_rows(missing) >= MINIMUM_ROW_COUNT else ()
 
+    def may_restate_sources(self, ranges: Ranges) -> bool:
+        """Return whether one of `ranges` has the size of another source of an open segment."""
+        block_ids = {rows[0] for rows in ranges}
+        sizes = {
+            stop - start
+            for record in self.list_records()
+            if record.core_index is not None
+            for (block_id, start, stop), digest in zip(record.sources, record.digests, strict=True)
+            if digest and block_id not in block_ids
+        }
+        return any(stop - start in sizes for _, start, stop in ranges)
+
     async def load_segments(self) -> None:
         """Read and verify the segments of the latest job's rows, and pack those without one."""
         ranges = self.list_held_ranges(self.usage.own_ranges)

@@ -173,11 +173,11 @@ class _GroupWriter:
                 cache, self._records, rows.dataset, self._request, rows.guard_disk, self._stack
             )
             for source, items in groupby(map(self._select_columns, batches), find_source):
-                if source is None:
+                if source is not None:
+                    self._add_source(source, items, rewriter)
+                elif self._request.adds_rows:
                     for batch in items:
                         self._add_batch(batch)
-                else:
-                    self._add_source(source, items, rewriter)
             rewriter.finish_segments()
             self._finish_segment()
 
@@ -192,10 +192,12 @@ class _GroupWriter:
             [(first, first_digests)],
             ((item, digest_columns(item, self._sparse_names)) for item in batches),
         )
-        if match := rewriter.find_source(source, first, first_digests):
-            if rewriter.replace_source(*match, source, items):
-                self._remaining_count -= source[2] - source[1]
-                return
+        match = rewriter.find_source(source, first, first_digests)
+        is_replaced = match and rewriter.replace_source(*match, source, items)
+        if is_replaced or not self._request.adds_rows:
+            self._remaining_count -= source[2] - source[1]
+            return
+        if match:
             for _ in batches:  # a commit hashes them
                 pass
             again = self._rows.select_ranges([source], None).iterate_batches(

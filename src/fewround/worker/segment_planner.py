@@ -105,20 +105,23 @@ class SegmentPlanner:
         """Return a task that also packs the rows of a large delivery, whose next fit needs them.
 
         A night's rows are packed in idle time, from the columns that the commit has cached, unless
-        the models of many responses will read them.
+        the models of many responses will read them. Its late claims enter their segments at once,
+        since a refit would otherwise sum each of those again without the restated files.
         """
         segments = self.get_dataset(task.dataset)
         response_count = len(segments.usage.get_hints().response_names)
         is_urgent = request.snapshot_row_count or response_count >= _URGENT_RESPONSE_COUNT
-        if request.settings.key_columns or not is_urgent:
+        if request.settings.key_columns:
             return task
         packing = segments.create_request(hashing=request)
-        if 2 * count_rows(segments.list_missing_ranges(task.ranges, packing)) < count_rows(
-            task.ranges
-        ):
+        missing = segments.list_missing_ranges(task.ranges, packing) if is_urgent else ()
+        if 2 * count_rows(missing) >= count_rows(task.ranges):
+            segments.usage.committed_ids.update(rows[0] for rows in task.ranges)
+            self._save_usages()
+        elif segments.may_restate_sources(task.ranges):
+            packing = replace(packing, adds_rows=False)
+        else:
             return task
-        segments.usage.committed_ids.update(rows[0] for rows in task.ranges)
-        self._save_usages()
         return replace(task, request=Raw(encode_value(packing)))
 
     async def divide_task(self, task: Task, request: Request[Any]) -> Division:

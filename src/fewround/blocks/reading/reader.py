@@ -57,6 +57,7 @@ class BlockReader:
         self.exact_names: Set[str] = frozenset()
         self.cache = ColumnCache(compute_default_capacity() if cache_bytes is None else cache_bytes)
         self._parent: BlockReader | None = None  # of a reader without caches of its own
+        self._offered_names: Set[str] | None = None  # to the parent; None is all
         self._used_names: dict[str, set[str]] = {}  # by dataset
         self._scanner = scanner
         self._scanner_generation = scanner.generation
@@ -113,11 +114,11 @@ class BlockReader:
         return reader
 
     def create_packing_reader(
-        self, hashed_types: ColumnTypes, exact_names: Set[str]
+        self, hashed_types: ColumnTypes, exact_names: Set[str], cached_names: Set[str]
     ) -> "BlockReader":
-        """Return a commit's reader that caches no column, and digests none of `exact_names`."""
-        reader = BlockReader(self._scanner, 0, hashed_types)
-        reader.exact_names = exact_names
+        """Return a commit's reader that digests no `exact_names`, and offers `cached_names`."""
+        reader = self.create_uncached_reader(hashed_types)
+        reader.exact_names, reader._offered_names = exact_names, cached_names
         return reader
 
     def find_files(self, dataset: str, block_id: str) -> list[BlockFile]:
@@ -147,7 +148,9 @@ class BlockReader:
         if self._parent is None:
             self.record_used_names(dataset, columns)
         elif self._hashed_types is not None:
-            self._parent._keep_columns(dataset, rows, columns)
+            names = columns.keys() if self._offered_names is None else self._offered_names
+            offered = {name: column for name, column in columns.items() if name in names}
+            self._parent._keep_columns(dataset, rows, offered)
 
     def _get_cached_reader(self) -> "BlockReader":
         return self._parent if self._parent and self._hashed_types is None else self

@@ -45,7 +45,7 @@ from fewround.protocol.aggregate import (
 )
 from fewround.protocol.rows import Batch
 from fewround.segments.codes import repeat_row
-from fewround.segments.derived import hash_mask, load_derived
+from fewround.segments.derived import hash_mask, load_derived, load_slot_derived
 from fewround.segments.format import SPARSE_ROLES, SegmentHints
 from fewround.segments.reader import iterate_entry_rows
 from fewround.segments.sampling import sample_uniformly
@@ -97,9 +97,11 @@ class _SegmentBinder:
         keys, mask = list_entry_keys(inputs)[1:], hash_mask(self.selection.is_selected)
         key = list_entry_keys(self.request)[0], mask
         entries = [roles_entry := load_derived(self._segment, key, self._summarize_roles)]
+        has_sparse_role = list_role_names(self._segment, inputs.list_columns(), *SPARSE_ROLES)
+        load = load_derived if has_sparse_role else load_slot_derived
         for query_key, query in zip(keys, self.request.queries, strict=True):
             compute = partial(self._summarize_query, query, roles_entry.selected_row_count)
-            entries.append(load_derived(self._segment, (query_key, mask), compute))
+            entries.append(load(self._segment, (query_key, mask), compute))
         return join_entries(entries)
 
     def _summarize_required_rows(self, required_names: Sequence[str]) -> LevelsResult:
