@@ -32,7 +32,8 @@ def run_examples(pages, directory):
             ["bash", "-euc", script], cwd=directory, env=environment, capture_output=True, text=True
         )
     finally:
-        stop_cluster(directory / "state")
+        if (directory / "state").exists():
+            stop_cluster(directory / "state")
     assert process.returncode == 0, process.stdout + process.stderr
     outputs = process.stdout.split(f"{_SEPARATOR}\n")[:-1]
     return [

@@ -32,6 +32,7 @@ COMMANDS = {
     "terms": ("selection_commands", "Test dropping each term of a fit, or adding others."),
     "report": ("report_commands", "Write the HTML page of a fit, a refusal or a comparison."),
     "tables": ("report_commands", "Write a fit's rating tables as CSV."),
+    "export": ("export_command", "Write a fit as an SQL query or as a workbook."),
     "predict": ("predict_command", "Score a local Parquet or CSV file."),
     "dataset create": ("dataset_commands", "Declare a dataset."),
     "dataset commit": ("dataset_commands", "Make the next snapshot from the workers' files."),

@@ -175,6 +175,35 @@ class Fit:
         second = severity._verified_result if severity else None
         return pd.DataFrame(list_rating_rows(self._verified_result, decoded, per_value, second))
 
+    def render_sql(
+        self,
+        *others: Fit,
+        table: str = "policies",
+        column: str = "prediction",
+        decimals: int | None = None,
+        base: Mapping[str, Any] | None = None,
+    ) -> str:
+        """Return a SELECT of `table` that adds the prediction, times those of `others`.
+
+        DuckDB and PostgreSQL run it. With `decimals`, it computes the tables of `render_workbook`.
+        """
+        from fewround.results.export.documents import export_sql
+
+        fits = [fit._verified_result for fit in (self, *others)]
+        return export_sql(fits, table, column, decimals, base).content.decode()
+
+    def render_workbook(
+        self, *others: Fit, decimals: int | None = None, base: Mapping[str, Any] | None = None
+    ) -> bytes:
+        """Return an xlsx workbook with a sheet for each table of this fit and of `others`.
+
+        `decimals` rounds the relativities. `base` moves the base, as in `{"region": "North"}`.
+        """
+        from fewround.results.export.documents import export_workbook
+
+        fits = [fit._verified_result for fit in (self, *others)]
+        return export_workbook(fits, decimals, base).content
+
     def compare(self, second: Fit) -> Comparison:
         """Return what changed from this fit to `second`, as `fewround compare --json` prints."""
         from fewround.results.comparison import compare_fits

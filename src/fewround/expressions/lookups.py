@@ -73,7 +73,7 @@ class _Index:
     @cached_property
     def keys_by_spelling(self) -> dict[str, str]:
         """The text keys that differ from their plain spelling."""
-        return {plain: key for key in self._keys.tolist() if (plain := _spell_plainly(key)) != key}
+        return {plain: key for key in self._keys.tolist() if (plain := spell_plainly(key)) != key}
 
     @cached_property
     def find_integers(self) -> Callable[[Array], Array]:
@@ -196,7 +196,7 @@ def _check_missing_keys(node: Expression, index: _Index, column: Column, is_miss
     used = Column(column.kind, get_used_entries(column))
     labels = [x for x in list_labels(node, used, index.codes_by_key) if x not in index.codes_by_key]
     for label in map(str, labels) if is_text else ():
-        plain = _spell_plainly(label)
+        plain = spell_plainly(label)
         if key := plain if plain in index.codes_by_key else index.keys_by_spelling.get(plain):
             problem = (
                 f"{label!r} differs from the key {key!r} of the table {node.constants[1]} only in"
@@ -209,6 +209,6 @@ def _check_missing_keys(node: Expression, index: _Index, column: Column, is_miss
         raise EvaluationError(problem, node, row_count)
 
 
-def _spell_plainly(text: str) -> str:
+def spell_plainly(text: str) -> str:
     text = text.strip()
     return (text.lstrip("0") or "0") if text.isdigit() else text

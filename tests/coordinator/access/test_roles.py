@@ -62,6 +62,7 @@ EXPECTED_ROLES = {
     "GET /v1/jobs/{job_id}/result": "read",
     "GET /v1/jobs/{job_id}/report": "read",
     "GET /v1/jobs/{job_id}/tables": "read",
+    "GET /v1/jobs/{job_id}/export": "read",
     "GET /v1/jobs/{job_id}/verification": "read",
     "GET /v1/jobs/{job_id}/comparison/{second_job_id}": "read",
     "GET /v1/jobs/{job_id}/comparison/{second_job_id}/report": "read",

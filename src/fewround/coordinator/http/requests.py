@@ -10,13 +10,13 @@ from msgspec.structs import replace
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http.dataset_limits import DatasetLimit
 from fewround.coordinator.http.middleware import get_route, get_submitter
-from fewround.coordinator.http.route_table import JOB_PARAMETERS, Query
+from fewround.coordinator.http.route_table import REPEATABLE_PARAMETERS, Query
 from fewround.coordinator.leadership.leader import Leader
 
 
 def read_query(request: web.Request) -> Query:
     values = {
-        key: request.query.getall(key) if key in JOB_PARAMETERS else request.query[key]
+        key: request.query.getall(key) if key in REPEATABLE_PARAMETERS else request.query[key]
         for key in request.query
     }
     try:

@@ -13,6 +13,7 @@ from fewround.coordinator import catalog
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http.middleware import LeaderHandler, create_json_response
 from fewround.coordinator.http.model_routes import load_model_document
+from fewround.coordinator.http.requests import read_query
 from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.leadership.leader import Leader
 from fewround.errors import RefusalError
@@ -28,6 +29,7 @@ from fewround.protocol.results import (
 )
 from fewround.results.comparison import compare_fits
 from fewround.results.csv_output import format_rating_tables
+from fewround.results.export.documents import EXPORT_FORMATS, ExportOptionError, create_export
 from fewround.results.report.page import render_comparison, render_refusal, render_report
 from fewround.results.verification import verify_result
 
@@ -53,6 +55,14 @@ def create_review_routes() -> list[Route]:
             "Get a fit's rating tables",
             "text/csv",
             query=("evaluation", "per_value", "severity"),
+        ),
+        Route(
+            "GET",
+            "/v1/jobs/{job_id}/export",
+            _get_export,
+            "Get a fit as an SQL query or as a workbook",
+            tuple(EXPORT_FORMATS.values()),
+            query=("format", "times", "table", "column", "round", "base"),
         ),
         Route(
             "GET",
@@ -131,6 +141,18 @@ async def _get_tables(request: web.Request, leader: Leader) -> web.Response:
         format_rating_tables, fit, evaluation, per_value == "true", severity
     )
     return web.Response(body=content, content_type="text/csv", charset="utf-8")
+
+
+async def _get_export(request: web.Request, leader: Leader) -> web.Response:
+    query = read_query(request)
+    job_ids = [request.match_info["job_id"], *query.times]
+    fits = [await _load_result(leader, job_id, FitResult) for job_id in job_ids]
+    options = query.format, query.table, query.column, query.round, query.base
+    try:
+        export = await _present_result(create_export, fits, *options)
+    except ExportOptionError as error:
+        raise ApiError("invalid_request", f"Invalid query: {error}") from None
+    return web.Response(body=export.content, content_type=EXPORT_FORMATS[query.format])
 
 
 async def _get_verification(request: web.Request, leader: Leader) -> web.Response:

@@ -45,9 +45,16 @@ class Query(Struct, forbid_unknown_fields=True):
     evaluation: _JobIds = ()
     recomputation: _JobIds = ()
     severity: _JobIds = ()
+    times: _JobIds = ()
+    format: Literal["sql", "xlsx"] = "sql"
+    table: str | None = None
+    column: str | None = None
+    round: int | None = None
+    base: tuple[str, ...] = ()
 
 
 JOB_PARAMETERS = [x.encode_name for x in msgspec.structs.fields(Query) if x.type == _JobIds]
+REPEATABLE_PARAMETERS = [x.encode_name for x in msgspec.structs.fields(Query) if x.default == ()]
 
 
 @dataclass(frozen=True)

@@ -21,7 +21,7 @@ from fewround.model.families.row_math import (
 _PROBIT_LIMIT = 30.0
 _HAZARD_LIMIT = 300.0
 _LOG_HAZARD_RANGE = (-300.0, 100.0)
-_MILLS_SCALE, _MILLS_DEGREE = 4.0, 21  # the relative error is below 1e-14
+MILLS_SCALE, _MILLS_DEGREE = 4.0, 21  # the relative error is below 1e-14
 _SERIES_LIMIT = 0.25
 # Of t / (exp(t) - 1) - 1 + t / 2, over t**2, in powers of t**2.
 _HAZARD_SERIES = (1 / 12, -1 / 720, 1 / 30240, -1 / 1209600, 1 / 47900160)
@@ -35,9 +35,9 @@ def evaluate_probit(response: Any, predictor: Any, exposure: Any, _: float) -> R
     distance, is_positive = _get_magnitude(predictor), _indicate_positive(predictor)
     tail_share = is_positive * (1.0 - response) + (1.0 - is_positive) * response
     body_share = 1.0 - tail_share
-    reciprocal = 1.0 / (distance + _MILLS_SCALE)
-    position = 1.0 - 2.0 * _MILLS_SCALE * reciprocal
-    mills_ratio = reciprocal * evaluate_polynomial(_fit_mills_ratio(), position)
+    reciprocal = 1.0 / (distance + MILLS_SCALE)
+    position = 1.0 - 2.0 * MILLS_SCALE * reciprocal
+    mills_ratio = reciprocal * evaluate_polynomial(fit_mills_ratio(), position)
     limited = np.minimum(distance, _PROBIT_LIMIT)
     density = np.exp(-0.5 * limited * limited) * (1.0 / math.sqrt(math.tau))
     tail = density * mills_ratio
@@ -99,13 +99,13 @@ def _compute_negative_entropy(response: Any) -> Any:
 
 
 @functools.cache
-def _fit_mills_ratio() -> list[float]:
+def fit_mills_ratio() -> list[float]:
     """Return (x + s) (1 - Φ(x)) / φ(x) as a polynomial in (x - s) / (x + s), for all x >= 0."""
     from scipy.special import erfcx
 
     def compute_value(position: Any) -> Any:
-        x = _MILLS_SCALE * (1 + position) / (1 - position)
-        return (x + _MILLS_SCALE) * math.sqrt(math.pi / 2) * erfcx(x / math.sqrt(2))
+        x = MILLS_SCALE * (1 + position) / (1 - position)
+        return (x + MILLS_SCALE) * math.sqrt(math.pi / 2) * erfcx(x / math.sqrt(2))
 
     series = np.polynomial.chebyshev.chebinterpolate(compute_value, _MILLS_DEGREE)
     return list(map(float, np.polynomial.chebyshev.cheb2poly(series)))

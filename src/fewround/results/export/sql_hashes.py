@@ -1,0 +1,50 @@
+"""`hash()` of a whole number in SQL, on the two halves of a 64-bit word. See docs/export.md."""
+
+from fewround.results.export.sql_text import DOUBLE, WIDE_INTEGER, Query
+from fewround.results.export.sql_values import (
+    UnsupportedExpressionError,
+    Value,
+    bind_number,
+    format_exact_integer,
+)
+
+_MASK = 2**32 - 1
+_INCREMENT = 0x9E3779B97F4A7C15
+_STEPS = ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB))  # a shift and a multiplier
+
+
+def translate_hash(query: Query, value: Value, seed: int) -> Value:
+    if value.kind in ("text", "time"):
+        raise UnsupportedExpressionError(
+            f"SQL has hash() only for whole numbers, not for {value.kind}; store the hash as a"
+            " column, and fit the model with it"
+        )
+    value = bind_number(query, value)
+    increment, modulus = _INCREMENT * (seed + 1) % 2**64, f"CAST({2**64} AS {WIDE_INTEGER})"
+    state = f"({format_exact_integer(value)} + {modulus} + {increment}) % {modulus}"
+    state = query.bind_value(state, "state")
+    query.reject_rows(f"{value.sql} IS NOT NULL AND {state} IS NULL")
+    low = query.bind_value(f"CAST({state} % {2**32} AS BIGINT)", "low")
+    high = query.bind_value(f"CAST(({state} - {state} % {2**32}) / {2**32} AS BIGINT)", "high")
+    for shift, multiplier in _STEPS:
+        shifted = f"((({high} & {2**shift - 1}) << {32 - shift}) | ({low} >> {shift}))"
+        low = query.bind_value(_format_xor(low, shifted), "low")
+        high = query.bind_value(_format_xor(high, f"({high} >> {shift})"), "high")
+        high, low = _multiply_word(query, high, low, multiplier)
+    return Value("number", f"CAST({_format_xor(high, f'({high} >> 31)')} AS {DOUBLE})")
+
+
+def _format_xor(left: str, right: str) -> str:
+    """The two databases have different operators for it."""
+    return f"(({left} | {right}) - ({left} & {right}))"
+
+
+def _multiply_word(query: Query, high: str, low: str, multiplier: int) -> tuple[str, str]:
+    """Multiply modulo 2**64 by 16 bits at a time, so that no BIGINT overflows."""
+    m0, m1, m2, m3 = (multiplier >> shift & 0xFFFF for shift in (0, 16, 32, 48))
+    lower = f"({low} * {m0} + ((({low} * {m1}) & 65535) << 16))"
+    upper = f"({lower} >> 32) + (({low} * {m1}) >> 16) + {low} * {m2} + {high} * {m0}"
+    upper += f" + ((({low} * {m3} + {high} * {m1}) & 65535) << 16)"
+    return query.bind_value(f"({upper}) & {_MASK}", "high"), query.bind_value(
+        f"{lower} & {_MASK}", "low"
+    )
