@@ -13,7 +13,7 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.shared.links import ShareLink
 from fewround.coordinator.shared.plans import NeededSources, PlanInputs, SharePlan, create_plan
-from fewround.coordinator.shared.workers import ListedFiles, SharedWorkers
+from fewround.coordinator.shared.workers import ConcurrentChecks, ListedFiles, SharedWorkers
 from fewround.errors import abbreviate_names, create_reason
 from fewround.protocol.datasets import Inventory, RowRange, Snapshot
 from fewround.protocol.messages import ShareReport
@@ -45,6 +45,7 @@ class Distributor:
         self.sources: Mapping[bytes, Source] = {}  # of `plan`
         self.committed: Items = {}  # of the latest snapshot, as of `plan`
         self.last_listing: ListedFiles | None = None  # for its digest; any request may have made it
+        self.checks = ConcurrentChecks()
         self.is_committing = False  # a commit is waiting for its files
         self._repository, self._driver, self._workers = repository, driver, workers
         self._listed: ListedFiles | None = None  # the one whose files the workers hold

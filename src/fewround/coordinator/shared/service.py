@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -112,7 +113,7 @@ class SharedDatasets:
         """Return a refusal if the location has changes that no commit has, or cannot be listed."""
         while distributor := self.get_distributor(name):
             dataset = distributor.get_dataset()
-            listed = await self.list_files(distributor)
+            listed = await distributor.checks.get_result(partial(self.list_files, distributor))
             if listed is NO_WORKER:  # as for local files, the check covers the workers that answer
                 return None
             if isinstance(listed, Failure):

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import secrets
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
@@ -21,7 +21,7 @@ from fewround.uris import find_allowed_location
 
 _RECONNECTION_SECONDS = 2 * MAXIMUM_RECONNECT_SECONDS  # for the workers of a new leader
 _POLL_SECONDS = 0.05
-_HEDGE_SECONDS = 10.0  # after which another worker lists the location too
+_HEDGE_SECONDS = 10.0  # after which the other listers list the location too
 _LISTING_TIMEOUT_SECONDS = 900.0
 _MAXIMUM_LISTER_COUNT = 3
 _COMMON_CAUSES = ("throttled", "invalid")  # another worker would fail too
@@ -33,6 +33,27 @@ NO_WORKER = Failure("unavailable", "No worker that may read the location is conn
 class ListedFiles:
     listing: Listing
     keys: frozenset[bytes]  # the encoded sources
+
+
+class ConcurrentChecks:
+    """Concurrent checks of one location, which a worker would otherwise list for each in turn."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+        self._arrival_count = 0
+        self._last: tuple[int, ListedFiles | Failure] | None = None  # with the arrivals it serves
+
+    async def get_result(
+        self, list_files: Callable[[], Awaitable[ListedFiles | Failure]]
+    ) -> ListedFiles | Failure:
+        """Return a listing that began after this call, or a failure that ended after it."""
+        self._arrival_count = arrival = self._arrival_count + 1
+        async with self._lock:
+            if self._last is None or self._last[0] < arrival:
+                earlier_count, result = self._arrival_count, await list_files()
+                is_failure = isinstance(result, Failure)
+                self._last = self._arrival_count if is_failure else earlier_count, result
+            return self._last[1]
 
 
 class SharedWorkers:
@@ -72,7 +93,7 @@ class SharedWorkers:
     ) -> ListedFiles | Failure:
         """Ask the dataset's first worker, and further ones if it fails or does not answer."""
         asked: dict[str, tuple[int, Candidate, asyncio.Future[Listing | Failure]]] = {}
-        started_at = asked_at = time.monotonic()
+        started_at = time.monotonic()
         try:
             while time.monotonic() < started_at + _LISTING_TIMEOUT_SECONDS:
                 check_leadership()
@@ -86,13 +107,13 @@ class SharedWorkers:
                     if not future.done() and self.candidates.get(name) is worker
                     if self.registry.get_liveness(name) not in (None, Liveness.SILENT)
                 }
-                is_late = time.monotonic() > asked_at + _HEDGE_SECONDS
+                is_late = time.monotonic() > started_at + _HEDGE_SECONDS
                 if is_late or all(map(self.registry.is_suspect, pending)):
                     is_final = len(failures) + len(pending) >= _MAXIMUM_LISTER_COUNT or any(
                         failure.cause in _COMMON_CAUSES for failure in failures
                     )
                     if worker := None if is_final else self._select_lister(dataset, query, asked):
-                        request_id, asked_at = next(self._request_ids), time.monotonic()
+                        request_id = next(self._request_ids)
                         future = asyncio.get_running_loop().create_future()
                         self._replies[request_id] = pending[worker.name] = future
                         asked[worker.name] = request_id, worker, future
