@@ -15,6 +15,7 @@ from llvmlite import ir
 from numba.core import cgutils
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
+from fewround.kernels.vector_ir import REGISTER_WIDTH, call_intrinsic, map_registers
 from fewround.model.families.row_math import evaluate_polynomial, multiply_lazily
 
 TRACED_LANE_COUNT = 16
@@ -109,10 +110,12 @@ def _trace_lazy_product(factor: Traced, compute: Callable[[], Any]) -> Traced:
 
 
 def _trace_exp(argument: Traced) -> Any:
-    """The relative error is below 1e-15. The result is infinite above 709.4, and never zero."""
+    """The relative error is below 1e-15. The result may be infinite above 709.4, and is never 0."""
     builder = argument.builder
     value: Any = argument
     value = np.minimum(np.maximum(value, -708.0), 710.0)
+    if REGISTER_WIDTH == 8:
+        return _trace_tabulated_exp(value)
     rounded = value * (1.0 / math.log(2.0)) + _ROUNDER
     exponent = rounded - _ROUNDER
     remainder = (value - exponent * _LOG2_HIGH) - exponent * _LOG2_LOW  # at most log(2) / 2
@@ -120,6 +123,28 @@ def _trace_exp(argument: Traced) -> Any:
     bits = builder.shl(builder.bitcast(rounded.value, shift.type), shift)
     power = Traced(builder, builder.bitcast(bits, argument.value.type))
     return evaluate_polynomial(_EXP_SERIES, remainder) * power
+
+
+def _trace_tabulated_exp(value: Any) -> Any:
+    """exp(x) = 2 ** (k / 16) * exp(r). AVX-512 looks up 16 floats, and scales, in one step each."""
+    builder, rounder = value.builder, 1.5 * 2.0 ** (_MANTISSA_BITS - 4)
+    rounded = value * (1.0 / math.log(2.0)) + rounder  # its lowest 4 bits are k modulo 16
+    exponent = rounded - rounder
+    remainder = (value - exponent * _LOG2_HIGH) - exponent * _LOG2_LOW  # at most log(2) / 32
+    floats, integers = ir.VectorType(ir.DoubleType(), 8), ir.VectorType(ir.IntType(64), 8)
+    low, high = (floats([2.0 ** (k / 16) for k in range(i, i + 8)]) for i in (0, 8))
+
+    def look_up(bits: Any) -> Any:
+        arguments = low, builder.bitcast(bits, integers), high
+        return call_intrinsic(builder, "x86.avx512.vpermi2var.pd.512", floats, arguments)
+
+    def scale(mantissa: Any, power: Any) -> Any:
+        arguments = mantissa, power, mantissa, ir.IntType(8)(-1), ir.IntType(32)(4)  # no mask
+        return call_intrinsic(builder, "x86.avx512.mask.scalef.pd.512", floats, arguments)
+
+    power = Traced(builder, map_registers(builder, look_up, rounded.value))
+    series = evaluate_polynomial(_EXP_SERIES[:8], remainder)
+    return Traced(builder, map_registers(builder, scale, (series * power).value, exponent.value))
 
 
 def _trace_log(argument: Traced) -> Any:

@@ -5,7 +5,7 @@ LLVM splits each vector into the registers of the machine at hand.
 
 import functools
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -86,6 +86,23 @@ def shuffle_vectors(builder: Any, left: Any, right: Any, lanes: Sequence[int]) -
 @functools.cache
 def _create_mask(lanes: tuple[int, ...]) -> Any:
     return ir.VectorType(_INT32, len(lanes))(list(lanes))
+
+
+def call_intrinsic(builder: Any, name: str, result_type: Any, arguments: Sequence[Any]) -> Any:
+    signature = ir.FunctionType(result_type, [argument.type for argument in arguments])
+    function = cgutils.get_or_insert_function(builder.module, signature, f"llvm.{name}")
+    return builder.call(function, arguments)
+
+
+def map_registers(builder: Any, function: Callable[..., Any], *vectors: Any) -> Any:
+    """Apply `function` to each `REGISTER_WIDTH` lanes of `vectors`, and join the results."""
+    if (count := vectors[0].type.count) == REGISTER_WIDTH:
+        return function(*vectors)
+    low, high = (
+        map_registers(builder, function, *(shuffle_vectors(builder, x, x, lanes) for x in vectors))
+        for lanes in (range(count // 2), range(count // 2, count))
+    )
+    return shuffle_vectors(builder, low, high, range(count))
 
 
 def broadcast_scalar(builder: Any, scalar: Any, width: int = LANE_COUNT) -> Any:

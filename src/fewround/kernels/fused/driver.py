@@ -3,6 +3,7 @@
 No sum gets more than twice the plain kernel's addends, in all of its levels together. The sums of
 the outer group start at zero in each *call*, which has at most `_CALL_STEP_COUNT` steps, and the
 other tables after `_ADDEND_COUNT` addends. `MAXIMUM_SLOT_COUNT` limits the second level.
+A row of the table of both inner groups gets few addends in a call, so it has a count of its own.
 """
 
 from typing import Any, NamedTuple
@@ -40,7 +41,8 @@ class Tables(NamedTuple):
     outer_terms: Terms
     buffer: FloatArray  # for the codes of one crossing
     has_slot_tables: bool  # whether a slot, and not only a cell, is an addend of a table
-    addend_counts: NDArray[np.int64]  # one element
+    cell_table: tuple[int, int]  # the range in `partials` of the pair of inner groups, if any
+    addend_counts: NDArray[np.int64]  # of the other tables, and of `cell_table`
 
 
 @define_kernel
@@ -61,13 +63,16 @@ def add_slices(
             partition += 1
         stop, first_step = first_slice, step
         limit = min(stop_slice, slice_starts[partition + 1])
+        piece_count = 1  # of one cell: all but one of its pieces have the maximum height
         while stop < limit and step <= first_step + _CALL_STEP_COUNT - MAXIMUM_HEIGHT:
+            piece_count += LANE_COUNT * (heights[stop] == MAXIMUM_HEIGHT)
             step, stop = step + heights[stop], stop + 1
         count = LANE_COUNT * (step - first_step if tables.has_slot_tables else stop - first_slice)
-        if tables.addend_counts[0] + count > _ADDEND_COUNT:
-            _move_sums(tables)
-            tables.addend_counts[0] = 0
-        tables.addend_counts[0] += count
+        if _count_addends(tables, 0, count):
+            _move_sums(tables, 0, tables.cell_table[0])
+            _move_sums(tables, tables.cell_table[1], len(tables.partials))
+        if _count_addends(tables, 1, piece_count):
+            _move_sums(tables, tables.cell_table[0], tables.cell_table[1])
         arguments = get_pointer(operands), get_pointer(buffers), partition
         call_address(address, (*arguments, first_slice, stop, first_step))
         _end_call(tables, partition)
@@ -75,9 +80,18 @@ def add_slices(
 
 
 @define_inline
-def _move_sums(tables: Tables) -> None:
-    partials, totals = get_pointer(tables.partials), get_pointer(tables.totals)
-    for index in range(len(tables.partials)):
+def _count_addends(tables: Tables, index: int, count: int) -> bool:
+    """Return whether the tables of `addend_counts[index]` must be emptied before these addends."""
+    is_full = tables.addend_counts[index] + count > _ADDEND_COUNT
+    tables.addend_counts[index] = count if is_full else tables.addend_counts[index] + count
+    return bool(is_full)
+
+
+@define_inline
+def _move_sums(tables: Tables, start: int, stop: int) -> None:
+    partials = advance_pointer(get_pointer(tables.partials), start)
+    totals = advance_pointer(get_pointer(tables.totals), start)
+    for index in range(stop - start):
         totals[index] += partials[index]
         partials[index] = 0.0
 
@@ -118,7 +132,8 @@ def _end_call(tables: Tables, partition: int) -> None:
 def compile_driver() -> None:
     vector, matrix, indices = np.zeros(0), np.zeros((0, 0)), np.zeros((0, 0), np.intp)
     terms, words = create_empty_terms(), np.zeros(0, np.int64)
-    tables = Tables(vector, vector, matrix, matrix, indices, matrix, terms, vector, False, words)
+    arrays = vector, vector, matrix, matrix, indices, matrix, terms, vector
+    tables = Tables(*arrays, False, (0, 0), words)
     starts, heights = freeze_array(words), freeze_array(words.view(np.uint8))
     add_slices(0, words, words, tables, starts, heights, 0, 0, 0)
 

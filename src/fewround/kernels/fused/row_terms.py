@@ -117,6 +117,9 @@ class TermEmitter:
         if not shape.history_codes:
             return [1.0]
         table, width = function.load_buffer(NODE_WEIGHTS), pad_width(shape.class_count)
+        if shape.class_count == 1:  # one array at a time, or the codes exceed the registers
+            all_codes = map(self._values.load_codes, shape.history_codes)
+            return [sum(function.gather_floats(table, codes) for codes in all_codes)]
         nodes = [
             [
                 function.advance_pointer(table, code, width)

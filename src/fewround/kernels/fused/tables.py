@@ -14,6 +14,7 @@ from fewround.kernels.fused.driver import CROSSING_COLUMNS, Tables
 from fewround.kernels.fused.expansion import add_group_products, add_pair_products, add_scores
 from fewround.kernels.fused.plan import Plan, list_table_shapes
 from fewround.kernels.fused.shape import (
+    Codes,
     Moment,
     Shape,
     create_moment,
@@ -76,8 +77,17 @@ class RunTables:
             terms._replace(parameters=self._outer_parameters.searchsorted(terms.parameters)),
             allocate_aligned(width),
             any(group.varies_in_cell for group in shape.groups),
-            np.zeros(1, np.int64),
+            self._locate_cell_table(),
+            np.zeros(2, np.int64),
         )
+
+    def _locate_cell_table(self) -> tuple[int, int]:
+        """Return the range of the table that has a row for each cell of a partition."""
+        cell_addends = {((Codes("inner", i), None),) for i in range(self._shape.inner_group_count)}
+        for index, table in enumerate(self._pass_plans):
+            if {self._shape.groups[i].addends for i in table.group_indices} == cell_addends:
+                return self.starts[index], self.starts[index + 1]
+        return 0, 0
 
     def _iterate_crossings(self, outer_variables: list[int]) -> Iterator[_Crossing]:
         start, terms = 0, self._shape.information_terms

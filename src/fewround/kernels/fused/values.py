@@ -14,7 +14,6 @@ from typing import Any
 
 import numpy as np
 from llvmlite import ir
-from numba.core import cgutils
 
 from fewround.kernels.fused.function import FLOATS, INDEX, SLOPES, KernelFunction
 from fewround.kernels.fused.shape import Codes, Shape, Value
@@ -23,13 +22,14 @@ from fewround.kernels.tracing import Traced
 from fewround.kernels.vector_ir import (
     FLOAT,
     REGISTER_WIDTH,
+    call_intrinsic,
     load_index,
     load_scalar,
     load_vector,
 )
 from fewround.segments.format import LANE_COUNT
 
-_PREFETCH_SLOT_COUNT = 512
+_PREFETCH_SLOT_COUNT = 1024
 LANES = range(REGISTER_WIDTH)
 _SMALLEST_NORMAL = float(np.finfo(np.float64).tiny)
 
@@ -42,10 +42,8 @@ def _trace_logarithm(value: Any) -> Any:
 
 
 def _call_intrinsic(name: str, value: Traced) -> Traced:
-    builder, signature = value.builder, ir.FunctionType(FLOATS, [FLOATS])
-    full_name = f"llvm.{name}.v{REGISTER_WIDTH}f64"
-    function = cgutils.get_or_insert_function(builder.module, signature, full_name)
-    return Traced(builder, builder.call(function, [value.value]))
+    full_name = f"{name}.v{REGISTER_WIDTH}f64"
+    return Traced(value.builder, call_intrinsic(value.builder, full_name, FLOATS, [value.value]))
 
 
 def _define_arithmetic(instruction: str) -> Callable[..., Traced]:
