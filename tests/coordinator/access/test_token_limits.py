@@ -120,6 +120,7 @@ def test_every_query_parameter_is_a_checked_job_or_names_nothing():
     snapshots = {"snapshot", "parent", "from", "to"}  # of the path's dataset
     settings = {"wait", "limit", "manifest", "if_silent", "allow_loss", "per_value"}
     settings |= {"known_revision", "match", "order"}
+    settings |= {"format", "table", "column", "round", "base"}
     assert names == snapshots | settings
 
 
