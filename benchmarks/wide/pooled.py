@@ -9,6 +9,8 @@ from scipy import linalg, sparse
 from scipy.sparse import csgraph
 from scipy.sparse.linalg import splu
 
+from fewround.model.design.graphs import load_graph
+
 _COLUMN_COUNT = 500  # of one dense block of solutions
 
 
@@ -50,7 +52,7 @@ def _create_penalties(fit, members, size):
         columns, labels = members[entry.term]
         block, rank = sparse.eye_array(len(columns)), len(columns)
         if entry.term.startswith("mrf"):
-            (pairs,) = fit.result.model.graphs.values()
+            pairs = load_graph(fit.result.model.graphs, "grid")
             ends = pd.Index(labels).get_indexer(np.array(pairs, int).ravel()).reshape(-1, 2).T
             adjacency = sparse.coo_array((np.ones(len(pairs)), ends), block.shape)
             block, rank = csgraph.laplacian(adjacency + adjacency.T), rank - 1

@@ -8,7 +8,12 @@ import pandas as pd
 from scipy import linalg, sparse
 from scipy.sparse import csgraph
 
+from fewround import Fit
 from fewround.model.design.graphs import load_graph
+from fewround.programs.fit import fit_model
+from fewround.protocol.specification import FitOptions, ModelSpecification
+from tests.support.fits import complete_document, create_statsmodels_family, split_frame
+from tests.support.rows import run_program
 
 POSTCODE, VEHICLE = "C(postcode, credibility=auto)", "C(vehicle, credibility=auto)"
 # Each family's response and settings.
@@ -82,6 +87,42 @@ def create_territory(row_count, side, vehicle_count, *, rate=0.5, fleet_count=0,
     return frame
 
 
+def create_sparse_rows(
+    row_count, level_counts, deviations, *, skew=0.0, rate=1.0, period_count=1, seed=0
+):
+    """Return the responses of `FAMILIES` for two crossed factors with few rows in each level.
+
+    `deviations` are those of the factors' effects. A policy has `period_count` rows in one cell.
+    """
+    generator = np.random.default_rng(seed)
+    frame, effect = pd.DataFrame({"age": generator.integers(18, 90, row_count)}), 0.0
+    for name, count, deviation in zip(
+        ("postcode", "vehicle"), level_counts, deviations, strict=True
+    ):
+        shares = np.arange(1, count + 1) ** -skew
+        levels = generator.choice(count, row_count // period_count, p=shares / shares.sum())
+        frame[name] = np.tile(levels, period_count)
+        effect += generator.normal(0, deviation, count)[frame[name]]
+    frame["district"], frame["brand"] = frame.postcode // 20, frame.vehicle % 5
+    frame["exposure"] = generator.uniform(0.2, 1, row_count)
+    frame["weight"] = generator.integers(1, 4, row_count).astype(float)
+    effect += (50 - frame.age) / 100
+    frame["claims"] = generator.poisson(rate * frame.exposure * np.exp(effect))
+    frame["has_claim"] = (generator.logistic(size=row_count) < effect + np.log(rate)).astype(int)
+    frame["cost"] = generator.gamma(2 * frame.weight, 250 * np.exp(effect) / frame.weight)
+    frame["loss"] = generator.gamma(2.0 * frame.claims, 250)
+    frame["margin"] = 100 * (effect + generator.normal(0, frame.weight**-0.5))
+    return frame
+
+
+def fit_on_workers(frame, formula, start=None, tolerance=0.01, **options):
+    """Fit on three uneven sources, whose replies pass through the codec."""
+    model = ModelSpecification(formula=formula, **options)
+    program = fit_model(model, FitOptions(tolerance=tolerance), start)
+    document = run_program(program, split_frame(frame))
+    return Fit(complete_document(document))
+
+
 @dataclass
 class PooledFit:
     coefficients: np.ndarray
@@ -90,6 +131,8 @@ class PooledFit:
     degrees_of_freedom: float
     means: np.ndarray
     strength_updates: dict  # by term: the Fellner-Schall update over the strength, at dispersion 1
+    # By term: the exact Newton step of the estimated log strengths, at the reported dispersion.
+    strength_steps: dict
 
 
 def _create_columns(frame, names):
@@ -140,10 +183,35 @@ def _evaluate_rows(model, response, predictor):
     return mean, score, expected + slope * score, expected, variance
 
 
+def _compute_strength_steps(result, parts, inverse, estimate):
+    """Return the Newton step of REML, from its exact gradient and Hessian at fixed weights.
+
+    A term with under 0.1 degrees of freedom has a variance of 0, if its strength should rise.
+    """
+    entries = [item for item in result.penalty.credibility if item.is_estimated] if parts else []
+    if not entries:
+        return {}
+    dispersion = entries[0].standard_deviation ** 2 * entries[0].strength
+    terms = [parts[entry.term] for entry in entries]
+    products = [inverse[:, indices] @ block for indices, block, _ in terms]
+    gradient, hessian = np.empty(len(terms)), np.empty((len(terms),) * 2)
+    for row, (indices, block, rank) in enumerate(terms):
+        score = block @ estimate[indices]
+        gradient[row] = score @ estimate[indices] / dispersion + np.trace(products[row][indices])
+        for column, (others, _, _) in enumerate(terms):
+            coupling = products[column][indices]
+            hessian[row, column] = -2 * score @ coupling @ estimate[others] / dispersion
+            hessian[row, column] -= np.vdot(coupling, products[row][others].T)
+        hessian[row, row] += gradient[row]
+        gradient[row] -= rank
+    is_free = (gradient > 0) | [entry.effective_degrees_of_freedom > 0.1 for entry in entries]
+    steps = np.zeros(len(terms))
+    steps[is_free] = -np.linalg.solve(hessian[np.ix_(is_free, is_free)], gradient[is_free])
+    return {entry.term: step for entry, step in zip(entries, steps, strict=True)}
+
+
 def fit_pooled(fit, frame):
     """Return the exact fit at the strengths of `fit`, by dense Newton steps from its estimate."""
-    from tests.support.fits import create_statsmodels_family
-
     result, model, size = fit.result, fit.result.model, len(fit.params)
     matrix, members = _create_columns(frame, fit.params.index)
     response = frame[model.formula.split("~")[0].strip()].to_numpy(float)
@@ -178,6 +246,7 @@ def fit_pooled(fit, frame):
         / (estimate[indices] @ block @ estimate[indices])
         for term, (indices, block, rank) in parts.items()
     }
+    steps = _compute_strength_steps(result, parts, inverse, estimate)
     if not np.allclose(observed, expected):
         inverse = invert_information(expected)
     dispersion = 1.0
@@ -187,20 +256,20 @@ def fit_pooled(fit, frame):
         )
     deviance = create_statsmodels_family(model.family).deviance(response, mean, weights)
     errors = np.sqrt(dispersion * inverse.diagonal())
-    return PooledFit(estimate, errors, deviance, degrees_of_freedom, mean, updates)
+    return PooledFit(estimate, errors, deviance, degrees_of_freedom, mean, updates, steps)
 
 
-def check_against_pooled_fit(fit, frame, error_limit=0.01):
+def check_against_pooled_fit(fit, frame):
     """Assert the fit's guarantees, and return the pooled fit."""
     pooled, diagnostics = fit_pooled(fit, frame), fit.result.manifest.diagnostics
     drift = (np.abs(fit.params - pooled.coefficients) / pooled.errors).max()
     assert drift <= diagnostics.drift_bound <= diagnostics.tolerance
     error = np.abs(fit.bse / pooled.errors - 1).max()
-    assert error <= (diagnostics.standard_error_bound or error_limit) + 1e-4, error
+    assert error <= (diagnostics.standard_error_bound or 0.01) + 1e-4, error
     assert (diagnostics.standard_error_bound is None) == fit.result.wide.has_estimated_errors
     assert (
         abs(fit.deviance - pooled.deviance)
         <= diagnostics.deviance_error_bound + 1e-9 * fit.deviance
     )
-    assert abs(fit.edf / pooled.degrees_of_freedom - 1) <= error_limit
+    assert abs(fit.edf / pooled.degrees_of_freedom - 1) <= 0.01
     return pooled

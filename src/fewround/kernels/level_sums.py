@@ -113,6 +113,7 @@ def compile_level_sums() -> None:
     evaluate_loss(FAMILIES[0], batch, np.zeros(1), False)
     add_level_effects(np.zeros(1), levels, values)
     add_level_sums(np.zeros((1, 2)), levels, values)
+    add_cross_products(np.zeros((1, 1)), levels, np.ones((1, 1)), levels, values)
     _scatter_addends(values, levels, levels, np.zeros(1), _NO_FLOATS)
     count_partners(create_partner_slots(1), levels, levels, values)
 
@@ -176,6 +177,18 @@ def add_level_sums(sums: FloatArray, levels: Levels, addends: FloatArray) -> Non
         total = previous + addends[row]
         sums[level, 0] = total
         sums[level, 1] += _compute_rounding_error(previous, addends[row], total)
+
+
+@define_kernel
+def add_cross_products(
+    sums: FloatArray, targets: Levels, vectors: FloatArray, sources: Levels, weights: FloatArray
+) -> None:
+    """Add each row's weight times its row of `vectors` to its row of `sums`."""
+    width = np.uint64(sums.shape[1])
+    for row in range(len(weights)):
+        target, source, weight = sums[targets[row]], vectors[sources[row]], weights[row]
+        for column in range(width):
+            target[column] += weight * source[column]
 
 
 @define_kernel

@@ -46,6 +46,7 @@ from fewround.passes.review.expression_sums import ExpressionSumsRequest
 from fewround.passes.review.impact import ImpactRangeRequest, ImpactRequest
 from fewround.passes.review.score_ranges import ScoreRangeRequest
 from fewround.passes.row_hashes import HashRequest
+from fewround.passes.wide.cross_products import CrossProductsRequest
 from fewround.passes.wide.dense_products import DenseProductsRequest
 from fewround.passes.wide.level_counts import LevelCountsRequest
 from fewround.passes.wide.level_sums import LevelSumsRequest
@@ -58,6 +59,7 @@ AnyRequest = (
     | ClusterRegistersRequest
     | ColumnTypesRequest
     | FileDefinitionsRequest
+    | CrossProductsRequest
     | DenseProductsRequest
     | DenseSumsRequest
     | ColumnMeansRequest

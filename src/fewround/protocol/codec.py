@@ -16,6 +16,9 @@ _ARRAY_EXTENSION, _COMPRESSED_EXTENSION = 1, 2
 # have many zeros and short mantissas. The sums of a dense model of 250 parameters are smaller.
 _MINIMUM_COMPRESSED_BYTES = 2**18
 _MAXIMUM_COMPRESSED_SHARE = 1 / 3  # above it, decompression takes longer than the transfer
+# An array whose lowest plane is so much smaller than that of its leading mantissa bits was rounded
+# to save bytes, and is compressed at any share.
+_ROUNDED_PLANE_RATIO = 4
 
 
 def _encode_array(value: Any) -> Any:
@@ -27,7 +30,8 @@ def _encode_array(value: Any) -> Any:
     if _MINIMUM_COMPRESSED_BYTES <= array.nbytes <= MAXIMUM_MESSAGE_BYTES:
         compressor, planes = zstandard.ZstdCompressor(1), array.ravel().view("u1").reshape(-1, 8).T
         frames = [compressor.compress(plane.tobytes()) for plane in planes]
-        if sum(map(len, frames)) <= _MAXIMUM_COMPRESSED_SHARE * array.nbytes:
+        is_rounded = len(frames[0]) * _ROUNDED_PLANE_RATIO < len(frames[5])
+        if is_rounded or sum(map(len, frames)) <= _MAXIMUM_COMPRESSED_SHARE * array.nbytes:
             content = msgspec.msgpack.encode((value.shape, frames))
             return msgspec.msgpack.Ext(_COMPRESSED_EXTENSION, content)
     content = msgspec.msgpack.encode((value.shape, array.tobytes()))

@@ -11,7 +11,7 @@ from typing import Any, Protocol
 
 from fewround.blocks.caches.derived_store import SUMS, DerivedStore
 from fewround.passes.contract import DesignRequest
-from fewround.passes.wide.level_sums import LevelSumsRequest
+from fewround.passes.wide.level_sums import EffectsRequest
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, Task, TaskFailure
 from fewround.worker.segments.records import SegmentRecord
@@ -81,6 +81,6 @@ def estimate_matrix_bytes(request: Request[Any]) -> int:
     """Return the memory beyond a core's allowance that its part of `request` needs for matrices."""
     size = len(request.design.parameter_names) if isinstance(request, DesignRequest) else 0
     entry_count = _MATRIX_COUNT * size**2
-    if isinstance(request, LevelSumsRequest):
-        entry_count += _BORDER_COUNT * request.count_border_entries()
+    if isinstance(request, EffectsRequest):
+        entry_count += _BORDER_COUNT * request.count_matrix_entries()
     return max(8 * entry_count - _ALLOWED_MATRIX_BYTES, 0)

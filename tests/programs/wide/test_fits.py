@@ -4,21 +4,17 @@ import numpy as np
 import pytest
 
 import fewround
-from fewround import Fit
 from fewround.programs.binding import wide_terms
-from fewround.programs.fit import fit_model
 from fewround.programs.wide import rounds
 from fewround.protocol.saved_fits import extract_saved_fit
-from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.combinations import verify_on_frame
-from tests.support.fits import complete_document, split_frame
-from tests.support.rows import run_program
 from tests.support.wide_models import (
     FAMILIES,
     POSTCODE,
     VEHICLE,
     check_against_pooled_fit,
     create_territory,
+    fit_on_workers,
     list_grid_pairs,
 )
 
@@ -28,14 +24,6 @@ TERMS = {
     "unshrunk": "fuel + age + C(postcode)",
     "crossed": f"region + brand + fuel + age + {POSTCODE} + {VEHICLE}",
 }
-
-
-def fit_on_workers(frame, formula, start=None, tolerance=0.01, **options):
-    """Fit on three uneven sources, whose replies pass through the codec."""
-    model = ModelSpecification(formula=formula, **options)
-    program = fit_model(model, FitOptions(tolerance=tolerance), start)
-    document = run_program(program, split_frame(frame))
-    return Fit(complete_document(document))
 
 
 @pytest.mark.parametrize("family", FAMILIES)
@@ -96,7 +84,7 @@ def test_heavy_cells_keep_errors_and_rounds(family):
     terms = "region + brand + age + C(postcode, credibility=2) + C(vehicle, credibility=2)"
     fit = fit_on_workers(rows, f"{response} ~ {terms}", **options)
     assert fit.result.wide.heavy_cell_count >= 40
-    check_against_pooled_fit(fit, rows, error_limit=0.03)
+    check_against_pooled_fit(fit, rows)
     assert fit.result.manifest.diagnostics.round_count <= 16
 
 
@@ -183,19 +171,3 @@ def test_recomputation_finds_a_moved_level():
     moved = ROWS.copy()
     moved.loc[moved.postcode == "P00123", "exposure"] *= 1.01
     assert "[P00123] is 0.0" in " ".join(verify_on_frame(fit, moved))
-
-
-def test_second_factor_is_dense_with_under_two_rows_for_each_level():
-    rows = create_territory(3500, 55, 220, skew=0.0)
-    fit = fewround.fit(rows, f"margin ~ {POSTCODE} + {VEHICLE}", family="gaussian")
-    assert fit.result.wide.certificate == "exact"
-    check_against_pooled_fit(fit, rows)
-
-
-def test_errors_of_two_sparse_factors_are_corrected_for_their_shared_rows():
-    rows = ROWS.head(12_000)
-    formula = "margin ~ C(postcode, credibility=4) + C(vehicle, credibility=7)"
-    fit = fewround.fit(rows, formula, family="gaussian")
-    assert fit.result.wide.certificate == "ridge"
-    check_against_pooled_fit(fit, rows)  # without the correction, errors are up to 5% too small
-    assert verify_on_frame(fit, rows) == []

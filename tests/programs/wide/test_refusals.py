@@ -72,14 +72,6 @@ def test_exact_fit_is_named(term):
         fewround.fit(ROWS, f"longitude ~ age + {term}", family="gaussian")
 
 
-def test_two_wide_factors_with_too_few_rows_are_refused():
-    rows = create_territory(5000, 60, 3000, skew=0.0)
-    formula = "margin ~ C(postcode, credibility=0.1) + C(vehicle // {}, credibility=0.1)"
-    with pytest.raises(RefusalError, match="rows are too few"):
-        fewround.fit(rows, formula.format(1), family="gaussian")
-    assert fewround.fit(rows, formula.format(20), family="gaussian").result.wide
-
-
 def test_text_in_the_graph_of_a_numeric_column_is_refused():
     formula, pairs = "claims ~ mrf(vehicle, graph=chain)", np.arange(300.0)[:, None] + [0, 1]
     expected = fewround.fit(ROWS, formula, graphs={"chain": pairs}).params
@@ -125,12 +117,3 @@ def test_large_border_is_refused(monkeypatch):
 def test_terms_of_a_wide_fit_are_refused():
     with pytest.raises(RefusalError, match="cannot be combined with `terms`"):
         fewround.terms(fewround.fit(ROWS, "cost ~ age + C(postcode)", family="gamma"), ROWS)
-
-
-def test_two_factors_whose_levels_one_row_can_determine_are_refused():
-    rows = ROWS.astype({"postcode": str, "vehicle": str})
-    rows.loc[rows.index[0], ["postcode", "vehicle"]] = "single"
-    formula = "margin ~ C(postcode, credibility={0}) + C(vehicle, credibility={0})"
-    with pytest.raises(RefusalError, match="One row has 91% of the information"):
-        fewround.fit(rows, formula.format(0.1), family="gaussian")
-    assert fewround.fit(rows, formula.format(2), family="gaussian").result.wide

@@ -25,7 +25,7 @@ from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.families.families import FAMILIES_BY_NAME, get_family
 from fewround.passes.contract import DesignRequest
 from fewround.passes.encoded_rows import are_finite
-from fewround.protocol.aggregate import NO_SUMS, FloatArray
+from fewround.protocol.aggregate import NO_SUMS, FloatArray, Result
 from fewround.protocol.rows import Column
 
 FULL_MANTISSA_BITS = 52
@@ -56,19 +56,14 @@ class LevelSums:
     deviance: float = 0.0
     pearson: float = 0.0
     score_magnitude: float = 0.0  # Σ |score| over the rows
-    weight_square: float = 0.0  # Σ information² over the rows, with a border
     overflow_count: int = 0  # if it is positive, the other fields are incomplete
 
 
-class LevelSumsRequest(DesignRequest[LevelSums], frozen=True):
+class EffectsRequest(DesignRequest[Result], frozen=True):
     """`design` has the dense terms. Its last factors are the wide ones, which have `effects`."""
 
     estimate: FloatArray
     effects: tuple[FloatArray, ...]
-    has_scores: bool = True
-    has_precise_gradient: bool = False  # as in `Query`; the levels' scores are always precise
-    has_weights: bool = False  # a border always has them
-    border: Border | None = None
 
     def __post_init__(self) -> None:
         """The kernels do not check bounds."""
@@ -76,8 +71,33 @@ class LevelSumsRequest(DesignRequest[LevelSums], frozen=True):
         if [(len(item.levels),) for item in factors] != [item.shape for item in self.effects]:
             raise ValueError("`effects` does not have an entry for each level")
 
-    def count_border_entries(self) -> int:
-        """Return the size of `columns` and `crosses`."""
+    def count_matrix_entries(self) -> int:
+        """Return the size of the matrices that have an entry for each level."""
+        raise NotImplementedError
+
+    def get_dense_design(self) -> Design:
+        return structs.replace(self.design, factors=self.design.factors[: -len(self.effects)])
+
+    def compute_predictors(
+        self, dense_design: Design, batch: EncodedBatch
+    ) -> tuple[EncodedBatch, list[Levels], FloatArray]:
+        """Return the rows of `dense_design`, their levels, and predictors without exposure."""
+        count = len(dense_design.factors)
+        levels = [read_levels(column) for column in batch.factors[count:]]
+        rows = replace(batch, factors=batch.factors[:count], exposure=None)
+        predictors = compute_predictor(dense_design, self.estimate, rows)
+        for indices, effects in zip(levels, self.effects, strict=True):
+            add_level_effects(predictors, indices, effects)
+        return rows, levels, predictors
+
+
+class LevelSumsRequest(EffectsRequest[LevelSums], frozen=True):
+    has_scores: bool = True
+    has_precise_gradient: bool = False  # as in `Query`; the levels' scores are always precise
+    has_weights: bool = False  # a border always has them
+    border: Border | None = None
+
+    def count_matrix_entries(self) -> int:
         if self.border is None:
             return 0
         sizes = list(map(len, self.effects))
@@ -114,9 +134,7 @@ class _Accumulator:
         self._request, self._result = request, result
         self._border = border = request.border or Border()
         self._family = get_family(request.design.specification)
-        self._factor_count = len(request.design.factors) - len(request.effects)
-        factors = request.design.factors[: self._factor_count]
-        self._design = design = structs.replace(request.design, factors=factors)
+        self._design = design = request.get_dense_design()
         self._sizes = list(map(len, request.effects))
         self._scores = [np.zeros((size * request.has_scores, 2)) for size in self._sizes]
         self._gradient = _create_accumulator(design, row_count, False, request.has_precise_gradient)
@@ -135,11 +153,7 @@ class _Accumulator:
 
     def add_batch(self, batch: EncodedBatch) -> None:
         request, result = self._request, self._result
-        levels = [read_levels(column) for column in batch.factors[self._factor_count :]]
-        rows = replace(batch, factors=batch.factors[: self._factor_count], exposure=None)
-        scores = compute_predictor(self._design, request.estimate, rows)
-        for indices, effects in zip(levels, request.effects, strict=True):
-            add_level_effects(scores, indices, effects)
+        rows, levels, scores = request.compute_predictors(self._design, batch)
         information, deviance, pearson = evaluate_loss(
             self._family, batch, scores, self._border.is_expected
         )
@@ -158,7 +172,6 @@ class _Accumulator:
             for indices in groups:
                 add_level_sums(self._weights, indices, information)
             if request.border:
-                result.weight_square += float(np.einsum("i,i", information, information))
                 self._hessian.add_batch(replace(rows, weights=Column("float", information)))
                 add_border(self._design, rows, information, groups, self._columns, self._errors)
 
@@ -202,12 +215,11 @@ class _Accumulator:
             cross[:] = sums.sum(axis=1).reshape(cross.shape)
         arrays = [result.gradient, result.scores, result.weights, result.hessian, result.columns]
         scalars = np.array([result.deviance, result.pearson, result.score_magnitude])
-        result.weight_square = float(np.fmin(result.weight_square, 1e250))  # it overflows first
         if are_finite(array for array in (*arrays, scalars) if array.size):
             if bits < FULL_MANTISSA_BITS:
                 _round_border(self._columns, bits)
                 for array in result.crosses:
-                    _round_mantissas(array, bits)
+                    round_mantissas(array, bits)
             return
         for array in (*arrays, *result.crosses):
             array[:] = 0.0
@@ -231,12 +243,12 @@ def _round_border(columns: FloatArray, bit_count: int) -> None:
     The mean of each column in a group is within 2 ** (1 - `bit_count`) of its mean magnitude.
     """
     differs = columns != columns[0]
-    _round_mantissas(columns, bit_count)
+    round_mantissas(columns, bit_count)
     differs &= columns == columns[0]
     columns.view(np.int64)[differs & (columns > 0)] -= 1 << (FULL_MANTISSA_BITS - bit_count)
 
 
-def _round_mantissas(array: FloatArray, bit_count: int) -> None:
+def round_mantissas(array: FloatArray, bit_count: int) -> None:
     """Round in place, with a relative error of at most 2 ** -(`bit_count` + 1)."""
     shift, bits = FULL_MANTISSA_BITS - bit_count, array.view(np.int64)
     bits += 1 << (shift - 1)

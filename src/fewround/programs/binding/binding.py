@@ -120,8 +120,7 @@ def bind_design(
     if frozen:
         yield from check_saved_zones(operands.design)
     counts = count_operand_columns(model.terms, operands)
-    row_count = operands.statistics.selected_row_count
-    wide = choose_wide_terms(specification, model, operands.design.factors, counts, row_count)
+    wide = choose_wide_terms(specification, model, operands.design.factors, counts)
     check_frozen_refits(specification, model.terms, wide, follows_data)
     coded_terms, parameter_names, plans = code_operands(model.terms, operands, wide_names=wide)
     design, statistics = operands.design, operands.statistics

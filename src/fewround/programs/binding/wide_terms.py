@@ -24,7 +24,6 @@ _MAXIMUM_GROUP_COUNT = 2
 # A factor with more levels is wide if the model needs a wide factor, and has fewer than two.
 _MAXIMUM_DENSE_LEVEL_COUNT = 200
 _DENSE_BORDER_SIZE = 4_000_000
-_SPARSE_ROWS_PER_LEVEL = 2  # with fewer, the completion confuses a dispersion with the strengths
 
 
 def add_graph_levels(
@@ -63,7 +62,6 @@ def choose_wide_terms(
     model: ParsedModel,
     factors: Sequence[Factor],
     column_counts: Mapping[str, int],
-    row_count: int,
 ) -> dict[str, WideTerm]:
     """Return the wide terms by name. `column_counts` has each term's number of parameters."""
     level_counts = {factor.name: len(factor.levels) for factor in factors}
@@ -93,17 +91,10 @@ def choose_wide_terms(
         for group in groups[:_MAXIMUM_GROUP_COUNT]
         if is_required(group) or count_levels(group) > _MAXIMUM_DENSE_LEVEL_COUNT
     ]
-    if groups[1:] and not is_required(groups[1]):
-        # The second stays dense, within the limits, if the rows are too few for the completion of
-        # the cross table, or if the proof would need hubs.
-        level_count, size = count_levels(groups[0]), 0
-        is_sparse = row_count < _SPARSE_ROWS_PER_LEVEL * level_count
-        if is_sparse and not get_family(specification).has_fixed_dispersion:
-            size = MAXIMUM_BORDER_SIZE
-        elif all(map(_has_unshrunk_term, groups)):
-            size = _DENSE_BORDER_SIZE
+    if groups[1:] and not is_required(groups[1]) and all(map(_has_unshrunk_term, groups)):
+        # The second stays dense, within the limits, because the proof would need hubs.
         count = sum(column_counts.values()) - sum(column_counts[term.name] for term in groups[0])
-        if count <= min(MAXIMUM_PARAMETER_COUNT, size // level_count):
+        if count <= min(MAXIMUM_PARAMETER_COUNT, _DENSE_BORDER_SIZE // count_levels(groups[0])):
             del groups[1]
     wide = {
         term.name: WideTerm(group[0].name, term.components[0].graph)

@@ -56,22 +56,11 @@ class WideSolution:
 
 
 def compute_variances(posterior: Posterior, information: Information, rounding: float) -> Variances:
-    variances = _compute_completed_variances(posterior, information, rounding)
-    if posterior.corrected is None or posterior.shares is None:
-        return variances
-    corrected = _compute_completed_variances(posterior.corrected, information, rounding)
-    for block, share in zip(posterior.objective.layout.blocks, posterior.shares, strict=True):
-        variances.coefficients[block.parameters] = corrected.coefficients[block.parameters] / share
-    return variances
-
-
-def _compute_completed_variances(
-    posterior: Posterior, information: Information, rounding: float
-) -> Variances:
+    """With two factors, they are those of the completion."""
     objective, curvature = posterior.objective, posterior.curvature
     layout, count = objective.layout, objective.layout.dense_count
     variances, dense = curvature.compute_inverse_diagonal(), curvature.dense_inverse
-    if changes := list(layout.list_reference_changes(objective.dense.bounds.constant)):
+    if changes := list(layout.list_reference_changes()):
         indices = [index for index, _ in changes]
         vectors, units = (
             np.transpose([item for _, item in changes]),

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from functools import cached_property
 
 import numpy as np
-from scipy import sparse
+from scipy import linalg, sparse
 from scipy.linalg.lapack import dpotrf, dtrtri
 
 from fewround.programs.wide.level_solver import LevelSolver, SingularMatrixError, SparseMatrix
@@ -44,6 +44,7 @@ class BorderedMatrix:
         negative_count: int = 0,
     ) -> None:
         self.solver, self.parameters = solver, parameters
+        self._corner, self._border = corner, border
         self._solved = solver.solve(border)
         self._gram = _multiply_columns(border, self._solved)
         self.inverse, determinant = invert_corner(corner - self._gram, scales, negative_count)
@@ -62,6 +63,25 @@ class BorderedMatrix:
         corner = self.inverse @ reduced
         output[:dense_count] += corner[:dense_count]
         output[self.parameters] += self.solver.solve(levels) - self._solved @ corner
+
+    def solve_levels(self, levels: FloatArray) -> FloatArray:
+        """Return the levels' part of the solutions for right sides that have no dense part."""
+        corner = self.inverse @ (self._solved.T @ levels)
+        return np.asarray(self.solver.solve(levels) + self._solved @ corner)
+
+    def multiply_root(self, matrix: FloatArray) -> FloatArray:
+        """Return R times `matrix`, for an R with R R' = G - W A⁻¹ W'. A must be definite."""
+        values, vectors = self._eigenpairs
+        product = self.solver.multiply_root(matrix)
+        shares = 1 / (1 + np.sqrt(np.maximum(1 - values, 0.0)))
+        weights = vectors * shares @ (vectors.T @ (self._solved.T @ product))
+        return np.asarray(product - self._border @ weights)
+
+    @cached_property
+    def _eigenpairs(self) -> tuple[FloatArray, FloatArray]:
+        """Of W'G⁻¹W relative to A."""
+        values, vectors = linalg.eigh(self._gram, self._corner)
+        return values, vectors
 
     @cached_property
     def level_diagonal(self) -> FloatArray:

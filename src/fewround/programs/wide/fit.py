@@ -61,7 +61,7 @@ def fit_wide_terms(
     dense = pilot.objective
     if doubts.can_be_aliased:
         yield from diagnose_design(select_free_terms(dense.design)[0])
-    layout = yield from bind_layout(split_design(bound.design))
+    layout = yield from bind_layout(split_design(bound.design), dense.bounds.constant)
     null_fit = yield from complete_null_fit(dense, NullFit(dense.totals.null_intercept))
     dense = replace(dense, totals=replace(dense.totals, null_intercept=null_fit.intercept))
     is_estimated = any(item.term.credibility == "auto" for item in layout.terms)
@@ -73,7 +73,7 @@ def fit_wide_terms(
     estimate = objective.extend_estimate(pilot.estimate)
     if start is not None and entry.method == "start":
         working = convert_any_start(bound.design, start)
-        estimate = layout.center_graphs(layout.convert_from_design(working, dense.bounds.constant))
+        estimate = layout.center_graphs(layout.convert_from_design(working))
     solution, rounds = yield from run_wide_rounds(objective, estimate, null_fit.deviance, tolerance)
     manifest = create_manifest(
         FitManifest,
@@ -112,10 +112,7 @@ def _describe_fit(
         posterior.objective.layout,
         solution.dispersion,
     )
-    estimate, count = (
-        layout.convert_to_design(sums.estimate, dense.bounds.constant),
-        layout.dense_count,
-    )
+    estimate, count = layout.convert_to_design(sums.estimate), layout.dense_count
     # Workers need neither the names nor the graphs.
     scored = structs.replace(
         design, specification=dense.design.specification, parameter_names=("",) * len(estimate)
@@ -179,7 +176,7 @@ def _list_groups(solution: WideSolution) -> tuple[list[PenaltyGroup], FloatArray
     pairs = zip(objective.dense_groups, objective.strengths.tolist(), strict=False)
     groups = [replace(group, strength=strength) for group, strength in pairs]
     degrees_of_freedom = np.ones(objective.layout.size)
-    shrinkage = objective.dense_weights.sum(axis=0) * posterior.dense_covariance.diagonal()
+    shrinkage = objective.dense_weights.sum(axis=0) * posterior.dense_variances
     degrees_of_freedom[: len(shrinkage)] -= shrinkage
     for (item, prior), trace in zip(
         objective.shrunk_terms, posterior.traces[len(groups) :], strict=True

@@ -34,6 +34,10 @@ class HeavyCells:
     dense: FloatArray  # their part of the dense block, with each row at its cell's mean
     borders: tuple[FloatArray, FloatArray]  # of the other rows
 
+    def compute_light_block(self, dense: FloatArray) -> FloatArray:
+        """Return the other rows' part of the penalized block `dense`."""
+        return dense - self.dense + _LIGHT_RIDGE * np.diag(dense.diagonal())
+
 
 @dataclass(frozen=True)
 class Information:
@@ -43,7 +47,6 @@ class Information:
     blocks: tuple[BlockSums, ...]
     cross: SparseMatrix | None = None  # between the blocks: that of heavy cells, or of hubs
     heavy: HeavyCells | None = None
-    weight_square: float = 0.0  # the sum of each row's squared information
 
     @cached_property
     def total_weight(self) -> float:
@@ -79,7 +82,7 @@ class Information:
         corner = dense = self.dense + objective.dense_penalty
         scales, negative_count = np.sqrt(dense.diagonal()), 0
         if self.heavy:
-            light = dense - self.heavy.dense + _LIGHT_RIDGE * np.diag(dense.diagonal())
+            light = self.heavy.compute_light_block(dense)
             corner = linalg.block_diag(dense, -np.kron([[0, 1], [1, 0]], light))
             scales = np.concatenate([scales, *[np.sqrt(np.abs(light.diagonal()))] * 2])
             negative_count = len(dense)
@@ -88,6 +91,16 @@ class Information:
             corner, scales, self._joint_border, solver, parameters, negative_count
         )
         return WideCurvature(dense, [part])
+
+    def multiply_completed_cross(
+        self, objective: WideObjective, index: int, matrix: FloatArray
+    ) -> FloatArray:
+        """Return the completed cross block times `matrix`, whose rows are of block `index`."""
+        assert self.heavy is not None and self.cross is not None
+        light = self.heavy.compute_light_block(self.dense + objective.dense_penalty)
+        solved = np.linalg.solve(light, self.heavy.borders[index].T @ matrix)
+        cross = self.cross if index else self.cross.T
+        return np.asarray(cross @ matrix + self.heavy.borders[1 - index] @ solved)
 
 
 def convert_information(
@@ -119,7 +132,7 @@ def convert_information(
     )
     if cross is not None:
         cross = layout.blocks[0].mapping.T @ cross @ layout.blocks[1].mapping
-    return Information(estimate, options, sums.hessian, blocks, cross, heavy, sums.weight_square)
+    return Information(estimate, options, sums.hessian, blocks, cross, heavy)
 
 
 def _add_cells(

@@ -74,6 +74,7 @@ class Layout:
     split: DesignSplit
     blocks: tuple[Block, ...]
     cells: FloatArray  # the ascending keys of the cells that may be heavy
+    constant: FloatArray  # the dense parameters that add 1 to every predictor
 
     @property
     def dense_count(self) -> int:
@@ -109,34 +110,41 @@ class Layout:
                 values[indices] -= values[indices].mean()
         return estimate
 
-    def list_reference_changes(self, constant: FloatArray) -> Iterator[tuple[int, FloatArray]]:
+    def list_reference_changes(self) -> Iterator[tuple[int, FloatArray]]:
         """Yield each i and v such that adding all v * estimate[i] swaps the references.
 
-        `constant` has the dense parameters that add 1 to every predictor. The change is its own
-        inverse.
+        The change is its own inverse.
         """
         for item in self.terms:
             if item.reference_index is not None:
                 index, vector = item.parameters.start + item.reference_index, np.zeros(self.size)
-                vector[: self.dense_count], vector[item.parameters] = constant, -1.0
+                vector[: self.dense_count], vector[item.parameters] = self.constant, -1.0
                 vector[index] = -2.0
                 yield index, vector
 
-    def convert_to_design(self, estimate: FloatArray, constant: FloatArray) -> FloatArray:
+    def convert_to_design(self, estimate: FloatArray) -> FloatArray:
         """Return the working parameters of the design."""
         converted = np.empty(self.size)
-        converted[self.design_indices] = self._swap_references(estimate, constant)
+        converted[self.design_indices] = self.swap_references(estimate)
         return converted
 
-    def convert_from_design(self, estimate: FloatArray, constant: FloatArray) -> FloatArray:
-        return self._swap_references(estimate[self.design_indices], constant)
+    def convert_from_design(self, estimate: FloatArray) -> FloatArray:
+        return self.swap_references(estimate[self.design_indices])
 
-    def _swap_references(self, estimate: FloatArray, constant: FloatArray) -> FloatArray:
-        changes = self.list_reference_changes(constant)
-        return sum((vector * estimate[index] for index, vector in changes), estimate)
+    def swap_references(self, estimate: FloatArray) -> FloatArray:
+        """`estimate` may also be a matrix with a column for each."""
+        changes = self.list_reference_changes()
+        return sum((np.multiply.outer(item, estimate[index]) for index, item in changes), estimate)
+
+    def swap_scores(self, scores: FloatArray) -> FloatArray:
+        """Apply the transpose of `swap_references`."""
+        swapped = scores.copy()
+        for index, vector in self.list_reference_changes():
+            swapped[index] += vector @ scores
+        return swapped
 
 
-def bind_layout(split: DesignSplit) -> Steps[Layout]:
+def bind_layout(split: DesignSplit, constant: FloatArray) -> Steps[Layout]:
     """Count the rows of each level, and refuse levels that are not nested or have no estimate."""
     groups: dict[str, list[Term]] = {}
     for term in sorted(split.wide_terms, key=lambda term: not _is_first(term)):
@@ -161,7 +169,8 @@ def bind_layout(split: DesignSplit) -> Steps[Layout]:
         offset = blocks[0].levels.stop if blocks else 0
         levels = slice(offset, offset + len(counts[0]))
         blocks.append(Block(factors[first], tuple(items), counts[0], levels))
-    return Layout(split, tuple(blocks), np.sort(np.array(list(result.cells), np.float64)))
+    cells = np.sort(np.array(list(result.cells), np.float64))
+    return Layout(split, tuple(blocks), cells, constant)
 
 
 def _is_first(term: Term) -> bool:

@@ -65,6 +65,15 @@ class LevelSolver:
             solved -= self._reduction @ (self._reduction.T @ matrix)
         return np.asarray(solved)
 
+    def multiply_root(self, matrix: FloatArray) -> FloatArray:
+        """Return R times `matrix`, for an R with R R' equal to the matrix without constraints."""
+        scaled = np.sqrt(self._pivots)[:, None] * matrix
+        if self.is_diagonal:
+            return np.asarray(scaled)
+        starts, rows, values = self._lower
+        lower = sparse.csc_array((values, rows, starts), (len(scaled),) * 2)
+        return np.asarray((scaled + lower @ scaled)[self._ranks])
+
     @cached_property
     def _selected_inverse(self) -> tuple[FloatArray, FloatArray]:
         """Without the constraints: the diagonal, and the entries where the factor has one."""

@@ -46,6 +46,18 @@ class WideObjective:
         return weights
 
     @cached_property
+    def dense_shares(self) -> FloatArray:
+        """`dense_weights` as shares of each coefficient's penalty."""
+        totals = self.dense_weights.sum(axis=0)
+        return np.asarray(self.dense_weights / np.where(totals > 0, totals, 1.0))
+
+    @cached_property
+    def ranks(self) -> FloatArray:
+        """Of each strength: the degrees of freedom that it can remove."""
+        wide = [prior.rank for _, prior in self.shrunk_terms]
+        return np.append(self.dense_shares.sum(axis=1), wide)
+
+    @cached_property
     def dense_penalty(self) -> FloatArray:
         """Its matrix, in working parameters."""
         return transform_symmetric(np.diag(self.dense_weights.sum(axis=0)), self.dense.transform)
@@ -79,7 +91,7 @@ class WideObjective:
 
     def compute_coefficients(self, estimate: FloatArray) -> FloatArray:
         """Return the dense coefficients. A manifest omits the others."""
-        converted = self.layout.convert_to_design(estimate, self.dense.bounds.constant)
+        converted = self.layout.convert_to_design(estimate)
         return self.dense.transform @ converted[self.layout.split.dense_indices]
 
     def bound_change(self, step: FloatArray) -> float:

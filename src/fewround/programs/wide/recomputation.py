@@ -31,7 +31,8 @@ from fewround.programs.wide.information import Information
 from fewround.programs.wide.layout import bind_layout
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective, create_wide_objective
-from fewround.programs.wide.posterior import Posterior, create_posterior, update_shares
+from fewround.programs.wide.posterior import Posterior, create_posterior
+from fewround.programs.wide.probes import INITIAL_PAIR_COUNT, Probes
 from fewround.programs.wide.sums import sum_information
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps, run_exchange
@@ -94,21 +95,26 @@ def _recompute_wide_fit(
     statistics = yield from summarize_inputs(design.specification, design.roles, [])
     objective = yield from _load_objective(design, strengths)
     layout, dense = objective.layout, objective.dense
-    estimate = layout.convert_from_design(
-        convert_to_working(design, reported), dense.bounds.constant
-    )
+    estimate = layout.convert_from_design(convert_to_working(design, reported))
     gradient, sums = yield from _multiply_rows(objective, estimate, None)
     posterior, information = yield from _sum_curvature(objective, estimate, False)
     step, product = yield from _solve_step(posterior, estimate, gradient)
-    dispersion = 1.0
+    dispersion, is_crossed = 1.0, len(layout.blocks) == 2
     if dense.has_estimated_dispersion:
-        dispersion = sums.pearson / max(sums.observation_count - posterior.degrees_of_freedom, 1)
+        corrected = posterior
+        if is_crossed:
+            yield from (probes := Probes(posterior, information)).draw_pairs(INITIAL_PAIR_COUNT)
+            corrected = probes.correct_posterior()
+        dispersion = sums.pearson / max(sums.observation_count - corrected.degrees_of_freedom, 1)
     if not dense.family.is_canonical:
         posterior, information = yield from _sum_curvature(objective, estimate, True)
     errors = np.empty(layout.size)
-    variances = compute_variances(posterior, information, 0.0).coefficients
+    if is_crossed:
+        variances = (yield from Probes(posterior, information).compute_variances()).coefficients
+    else:
+        variances = compute_variances(posterior, information, 0.0).coefficients
     errors[layout.design_indices] = np.maximum(np.sqrt(dispersion * variances), 1e-150)
-    changes = convert_to_coefficients(design, layout.convert_to_design(step, dense.bounds.constant))
+    changes = convert_to_coefficients(design, layout.convert_to_design(step))
     drifts = np.abs(changes) / errors
     columns = (reported + changes).tolist(), errors.tolist(), drifts.tolist()
     zero_row_count = statistics.selected_row_count - statistics.totals.row_count
@@ -129,7 +135,7 @@ def _recompute_wide_fit(
 def _load_objective(
     design: Design, strengths: Mapping[str, Sequence[float]]
 ) -> Steps[WideObjective]:
-    layout = yield from bind_layout(split_design(design))
+    split = split_design(design)
     totals = ResponseTotals(  # no step of a recomputation reads them
         observation_count=0,
         saturated_log_likelihood=0.0,
@@ -138,8 +144,9 @@ def _load_objective(
         null_intercept=0.0,
         class_counts=(),
     )
-    dense = create_objective(layout.split.dense, get_family(design.specification), totals)
+    dense = create_objective(split.dense, get_family(design.specification), totals)
     dense = replace(dense, penalty=create_penalty(dense.design, dense.transform, 1.0))
+    layout = yield from bind_layout(split, dense.bounds.constant)
     objective = create_wide_objective(dense, layout)
     names = [group.term for group in objective.dense_groups]
     names += [item.term.name for item, _ in objective.shrunk_terms]
@@ -155,7 +162,7 @@ def _sum_curvature(
     border = Border(is_expected=is_expected, is_precise=True, cells=objective.layout.cells)
     try:
         if information := (yield from sum_information(objective.layout, estimate, border)):
-            return update_shares(create_posterior(objective, information), information), information
+            return create_posterior(objective, information), information
     except SingularMatrixError:
         pass
     raise RefusalError(
@@ -169,19 +176,16 @@ def _multiply_rows(
     objective: WideObjective, estimate: FloatArray, direction: FloatArray | None
 ) -> Steps[tuple[FloatArray, DenseProducts]]:
     """Return the score, or the information times `direction`, in the parameters of the layout."""
-    layout, constant = objective.layout, objective.dense.bounds.constant
+    layout = objective.layout
     design = structs.replace(
         layout.split.design,
         specification=layout.split.dense.specification,
         parameter_names=("",) * layout.size,
     )
-    moved = None if direction is None else layout.convert_to_design(direction, constant)
-    request = DenseProductsRequest(design, layout.convert_to_design(estimate, constant), moved)
+    moved = None if direction is None else layout.convert_to_design(direction)
+    request = DenseProductsRequest(design, layout.convert_to_design(estimate), moved)
     sums = yield from run_exchange("recompute", request)
-    product = sums.product[layout.design_indices]
-    for index, vector in layout.list_reference_changes(constant):
-        product[index] += vector @ sums.product[layout.design_indices]
-    return product, sums
+    return layout.swap_scores(sums.product[layout.design_indices]), sums
 
 
 def _solve_step(

@@ -7,7 +7,7 @@ with exact scores and Anderson's acceleration. The result is the estimate of the
 import math
 from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from msgspec import structs
@@ -40,17 +40,13 @@ from fewround.programs.wide.certificate import (
     create_minorant,
 )
 from fewround.programs.wide.curvature import DependentColumnsError
+from fewround.programs.wide.exact_strengths import ExactSteps
 from fewround.programs.wide.hubs import create_connection_refusal, find_hub_minorant
 from fewround.programs.wide.information import Information
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective
-from fewround.programs.wide.posterior import (
-    Posterior,
-    check_row_density,
-    check_row_leverage,
-    create_posterior,
-    update_shares,
-)
+from fewround.programs.wide.posterior import Posterior, create_posterior
+from fewround.programs.wide.probes import Probes
 from fewround.programs.wide.steps import (
     adjust_step,
     combine_history,
@@ -67,7 +63,10 @@ _EXACT_FIT_DEVIANCE = 1e-10  # relative; it only chooses the text of a refusal
 _HISTORY_LENGTH = 20
 _STATIONARY_LOG_CHANGE = 2e-3  # of a strength between rounds, as in `newton.strengths`
 _SEARCH_COUNT = 8  # after so many rounds with new strengths, each doubles that limit
-_UNSETTLED_LOG_CHANGE = 0.03  # of the limit; the strengths of sparse rows may never settle
+# Two factors take exact steps if their degrees of freedom exceed this share of the rows, or after
+# so many steps of the completion. Either only saves rounds: exact traces check all strengths.
+_SPARSE_SHARE, _COMPLETED_STEP_COUNT = 0.01, 14
+_EXACT_FRESH_CHANGE = 1e-3  # replaces `_FRESH_CHANGE`: a weak factor's criterion is nearly flat
 # Changes of a row's log information. A border is fresh within the first. After a step within the
 # second, the estimate will stay that near. Sums beyond the third do not accelerate a step, and a
 # border beyond the last is replaced.
@@ -122,10 +121,7 @@ def run_wide_rounds(
             rounds.append(RoundOutcome(objective.compute_coefficients(iteration.estimate), None))
             error = singular
         if iteration.state is State.CONVERGED and iteration.step and iteration.step.solution:
-            solution = iteration.step.solution
-            check_row_density(solution.posterior)
-            check_row_leverage(solution.posterior.objective, solution.information)
-            return solution, rounds
+            return (yield from source.correct_variances(iteration.step.solution)), rounds
         null_estimate = objective.compute_null_estimate()
         if error is None or np.array_equal(estimate, null_estimate):
             raise _explain_failure(iteration, error, source.has_curvature, null_deviance)
@@ -141,11 +137,13 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         self._decreases: list[float] = []
         self._cells = layout.cells
         self._is_precise = self._has_new_strengths = False
-        self._search_count = 0
+        self._search_count = self._step_count = 0
+        self._exact_steps, self._takes_exact_steps = ExactSteps(), False
         self._information: Information | None = None  # the last border, and the expected one
         self._expected: Information | None = None
         # These follow from them and from the strengths.
         self._posterior: Posterior | None = None
+        self._probes: Probes | None = None
         self._minorant: Minorant | None = None
         self._hub_minorant: Minorant | None = None
         self._variances: tuple[Variances, Variances] | None = None
@@ -173,6 +171,8 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         if self._information is None or self._is_precise != self._information.options.is_precise:
             return True
         change = objective.bound_change(estimate - self._information.estimate)
+        if self._takes_exact_steps:
+            return change > (_EXACT_FRESH_CHANGE if objective.is_estimated.any() else _FRESH_CHANGE)
         if change <= _FRESH_CHANGE:
             return False
         is_settled = objective.bound_change(estimate - step.sums.estimate) <= _SETTLED_CHANGE
@@ -191,9 +191,17 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         if sums.information is not None:
             yield from self._replace_information(objective, sums.information)
         assert self._information is not None and self._posterior is not None
-        model = self._extend_history(objective, self._posterior, sums)
+        self._step_count += 1
+        self._takes_exact_steps |= self._is_crossed and self._step_count > _COMPLETED_STEP_COUNT
+        if self._takes_exact_steps:
+            model = yield from self._exact_steps.solve_model(self._get_probes(), sums)
+        else:
+            model = self._extend_history(objective, self._posterior, sums)
         if self._has_new_strengths:
-            self._update_strengths(self._posterior, self._information, model)
+            earlier = self._posterior
+            yield from self._update_strengths(earlier, self._information, model)
+            if self._takes_exact_steps and self._posterior is not earlier:
+                model = yield from self._exact_steps.solve_model(self._get_probes(), sums)
         posterior, objective = self._posterior, self._posterior.objective
         residual = sums.gradient - objective.multiply_penalty(sums.estimate)
         decrease = abs(float(residual @ posterior.curvature.solve(residual)))
@@ -203,9 +211,10 @@ class _WideSource(StepSource[WideIteration, WideStep]):
             decrease <= self._tolerance**2 * estimate_pearson_dispersion(posterior, sums)
         ):
             solution = yield from self._certify_estimate(posterior, self._information, sums)
-        step = adjust_step(
-            objective, self._information, model.find_minimum(posterior) - sums.estimate
-        )
+        if solution and self._is_crossed and solution.is_accurate(self._tolerance):
+            solution = yield from self._correct_traces(solution, model)
+        step = model.find_minimum(posterior) - sums.estimate
+        step = adjust_step(objective, self._information, residual, step)
         return WideStep(objective, sums, step, decrease, solution)
 
     def _replace_information(
@@ -227,7 +236,10 @@ class _WideSource(StepSource[WideIteration, WideStep]):
             information,
             information.heavy.keys if information.heavy else NO_SUMS,
         )
-        self._replace_posterior(update_shares(Posterior(objective, curvature), information))
+        self._replace_posterior(posterior := Posterior(objective, curvature))
+        self._takes_exact_steps |= self._is_crossed and (
+            posterior.degrees_of_freedom > _SPARSE_SHARE * objective.dense.totals.observation_count
+        )
         self._has_new_strengths = bool(objective.is_estimated.any())
         if not self._is_crossed:  # the step is exact
             self._history.clear()
@@ -236,6 +248,12 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         if self._posterior and self._posterior.objective is not posterior.objective:
             self._hub_minorant = None
         self._posterior, self._minorant, self._variances = posterior, None, None
+        self._probes = None
+
+    def _get_probes(self) -> Probes:
+        assert self._posterior is not None and self._information is not None
+        self._probes = self._probes or Probes(self._posterior, self._information)
+        return self._probes
 
     def _extend_history(
         self, objective: WideObjective, posterior: Posterior, sums: WideSums
@@ -249,17 +267,49 @@ class _WideSource(StepSource[WideIteration, WideStep]):
 
     def _update_strengths(
         self, posterior: Posterior, information: Information, model: LinearModel
-    ) -> None:
+    ) -> Steps[None]:
         """Keep the present strengths, until the next border, if the search hardly moves them."""
+        objective, limit = posterior.objective, _STATIONARY_LOG_CHANGE
+        if not model.is_valid(posterior):
+            return
+        if self._takes_exact_steps:
+            changes = yield from self._exact_steps.compute_changes(self._get_probes(), model, limit)
+            self._has_new_strengths = changes is None or bool(changes.any())
+            if changes is not None and changes.any():
+                objective = objective.replace_strengths(objective.strengths * np.exp(changes))
+                self._replace_posterior(create_posterior(objective, information))
+            return
         found = estimate_strengths(posterior, information, model)
-        changes = np.log(found.objective.strengths / posterior.objective.strengths)
-        limit = _STATIONARY_LOG_CHANGE * 2 ** max(self._search_count - _SEARCH_COUNT, 0)
+        changes = np.log(found.objective.strengths / objective.strengths)
+        limit *= 2 ** max(self._search_count - _SEARCH_COUNT, 0)
         self._has_new_strengths = bool(np.abs(changes).max() > limit)
         if self._has_new_strengths:
             self._search_count += 1
-            if self._search_count > _SEARCH_COUNT:
-                check_row_density(found, is_settled=limit < _UNSETTLED_LOG_CHANGE)
             self._replace_posterior(found)
+
+    def _correct_traces(
+        self, solution: WideSolution, model: LinearModel
+    ) -> Steps[WideSolution | None]:
+        """Return `solution` with exact traces, or None if they move its strengths."""
+        probes, posterior, sums = self._get_probes(), solution.posterior, solution.sums
+        if posterior.objective.is_estimated.any() and not self._takes_exact_steps:
+            limit = 2 * _STATIONARY_LOG_CHANGE
+            if not (yield from self._exact_steps.is_stationary(probes, posterior, model, limit)):
+                self._takes_exact_steps = self._has_new_strengths = True
+                return None
+        if len(posterior.objective.strengths):
+            yield from probes.draw_pairs(self._exact_steps.pair_count)
+            posterior = probes.correct_posterior()
+        return (yield from self._certify_estimate(posterior, solution.information, sums))
+
+    def correct_variances(self, solution: WideSolution) -> Steps[WideSolution]:
+        """Return the last step's `solution` with the variances of the exact information."""
+        if not self._is_crossed:
+            return solution
+        probes = self._get_probes()
+        if expected := self._expected:
+            probes = Probes(create_posterior(solution.posterior.objective, expected), expected)
+        return replace(solution, variances=(yield from probes.compute_variances()))
 
     def _certify_estimate(
         self, posterior: Posterior, information: Information, sums: WideSums
@@ -305,9 +355,7 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         if self._variances is None and (other := information if is_canonical else self._expected):
             observed = reported = _describe_variances(posterior, information)
             if other is not information:
-                reported = _describe_variances(
-                    update_shares(create_posterior(objective, other), other), other
-                )
+                reported = _describe_variances(create_posterior(objective, other), other)
             self._variances = observed, reported
         return self._variances
 

@@ -112,8 +112,13 @@ def combine_history(
     return estimate + shares @ moves, score + shares @ changes
 
 
-def adjust_step(objective: WideObjective, information: Information, step: FloatArray) -> FloatArray:
-    """Return a Newton step corrected for the curvature in each level, and limited in size."""
+def adjust_step(
+    objective: WideObjective, information: Information, residual: FloatArray, step: FloatArray
+) -> FloatArray:
+    """Return a Newton step corrected for the curvature in each level, and limited in size.
+
+    The correction is dropped if the penalized score `residual` shows that it would ascend.
+    """
     if objective.bound_change(step) <= _PLAIN_CHANGE:
         return step
     layout, adjusted = objective.layout, step.copy()
@@ -130,4 +135,5 @@ def adjust_step(objective: WideObjective, information: Information, step: FloatA
         adjusted[item.parameters] += (corrections - mean) * weights / (weights + penalties)
         adjusted[0] += mean * (block is layout.blocks[0])
     adjusted = layout.center_graphs(adjusted)
+    adjusted = adjusted if residual @ adjusted > 0 else step
     return adjusted * (_LARGEST_CHANGE / max(objective.bound_change(adjusted), _LARGEST_CHANGE))

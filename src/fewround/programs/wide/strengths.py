@@ -15,13 +15,15 @@ from fewround.programs.newton.strength_search import Criterion, StrengthSearch
 from fewround.programs.wide.information import Information
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective
-from fewround.programs.wide.posterior import Posterior, create_posterior, update_shares
+from fewround.programs.wide.posterior import Posterior, create_posterior
 from fewround.protocol.aggregate import FloatArray
 
 _STRENGTH_RANGE = (1e-8, 1e5)  # as multiples of the mean information of a term's coefficients
 _DENSE_STRENGTH_RANGE = (1e-13, 1e5)  # a smooth's mean is that of its smoothest curve
+_MODELLED_CHANGE = 10.0  # of a row's log information
 _ALTERNATION_LIMIT = 20
 _MAXIMUM_GAIN, _MAXIMUM_LOG_STEP = 5.0, 0.5  # of one extrapolation of the log dispersion
+_MINIMUM_LOG_STEP = 0.5  # of strengths toward a maximum at which the model is not valid
 _LOG_DISPERSION_TOLERANCE = 1e-3
 
 
@@ -40,27 +42,50 @@ class LinearModel:
         residual = self.score - posterior.objective.multiply_penalty(self.origin)
         return self.origin + posterior.curvature.solve(residual)
 
+    def is_valid(self, posterior: Posterior) -> bool:
+        """Return whether the minimum is so near that the model says something about strengths."""
+        step = self.find_minimum(posterior) - self.estimate
+        return posterior.objective.bound_change(step) <= _MODELLED_CHANGE
+
     def estimate_dispersion(self, posterior: Posterior) -> float:
         """Return the dispersion for the strengths of `posterior`, at its minimum."""
-        if not (objective := posterior.objective).dense.has_estimated_dispersion:
+        if not (dense := posterior.objective.dense).has_estimated_dispersion:
             return 1.0
-        point = self.find_minimum(posterior)
-        score = objective.multiply_penalty(point)
+        return estimate_dispersion(
+            dense, self.describe_fit(posterior, self.find_minimum(posterior))
+        )
+
+    def describe_fit(self, posterior: Posterior, point: FloatArray) -> FitFigures:
+        """`point` is the minimum at the strengths of `posterior`."""
+        score = posterior.objective.multiply_penalty(point)
         deviance = self.deviance - float((self.gradient + score) @ (point - self.estimate))
-        figures = FitFigures(
+        return FitFigures(
             max(deviance, 1e-6 * self.deviance),
             self.pearson,
             float(point @ score),
             posterior.degrees_of_freedom,
             posterior.free_count,
         )
-        return estimate_dispersion(objective.dense, figures)
 
 
 def estimate_strengths(
     posterior: Posterior, information: Information, model: LinearModel
 ) -> Posterior:
-    """Return the posterior at the nearest maximum of the marginal likelihood."""
+    """Return the posterior at the nearest maximum, or as far toward it as `model` is valid."""
+    found, objective = _maximize_likelihood(posterior, information, model), posterior.objective
+    while not model.is_valid(found):
+        ratios = np.sqrt(found.objective.strengths / objective.strengths)
+        found = create_posterior(
+            objective.replace_strengths(objective.strengths * ratios), information
+        )
+        if np.abs(np.log(ratios)).max() < _MINIMUM_LOG_STEP:
+            break
+    return found
+
+
+def _maximize_likelihood(
+    posterior: Posterior, information: Information, model: LinearModel
+) -> Posterior:
     dispersion, previous_residual, damping = 0.0, 0.0, 1.0
     for _ in range(_ALTERNATION_LIMIT):
         if not (target := model.estimate_dispersion(posterior)) > 0:
@@ -70,14 +95,13 @@ def estimate_strengths(
             break
         if residual * previous_residual < 0:  # as in `newton.strengths`
             damping *= previous_residual / (previous_residual - residual)
-        elif previous_residual and len(posterior.objective.layout.blocks) == 1:
+        elif previous_residual:
             # Levels with few rows make the alternation slow, so the secant extrapolates it.
             gain = 1 / max(1 - residual / previous_residual, 1 / _MAXIMUM_GAIN)
             damping = min(damping * gain, max(_MAXIMUM_LOG_STEP / abs(residual), damping))
         dispersion = (dispersion or target) * math.exp(damping * residual)
         previous_residual = residual
         posterior = _Likelihood(posterior, information, model, dispersion).find_posterior()
-        posterior = update_shares(posterior, information)
     return posterior
 
 
@@ -88,7 +112,7 @@ class _Likelihood(StrengthSearch):
         self._initial = self._latest = posterior
         self._information, self._model, self._dispersion = information, model, dispersion
         self._is_estimated = posterior.objective.is_estimated
-        lower, upper = _list_limits(posterior.objective, information)[self._is_estimated].T
+        lower, upper = list_log_limits(posterior.objective, information)[self._is_estimated].T
         super().__init__(lower, upper, np.ones(len(lower), np.bool_))
 
     def find_posterior(self) -> Posterior:
@@ -105,7 +129,7 @@ class _Likelihood(StrengthSearch):
         strengths = self._initial.objective.strengths.copy()
         strengths[self._is_estimated] = np.exp(logs)
         objective = self._initial.objective.replace_strengths(strengths)
-        self._latest = create_posterior(objective, self._information, self._initial.shares)
+        self._latest = create_posterior(objective, self._information)
         return self._latest
 
     def _evaluate_likelihood(self, logs: FloatArray) -> Criterion | None:
@@ -114,35 +138,45 @@ class _Likelihood(StrengthSearch):
             posterior = self._create_posterior(logs)
         except SingularMatrixError:
             return None
-        objective, model, chosen = posterior.objective, self._model, self._is_estimated
-        point, weights = model.find_minimum(posterior), objective.dense_weights
-        parts = _multiply_each_penalty(objective, point)
-        squares = point @ parts / self._dispersion
-        deviance = point @ parts.sum(axis=1) - (model.score + parts.sum(axis=1)) @ (
-            point - model.origin
+        objective, model = posterior.objective, self._model
+        point = model.find_minimum(posterior)
+        parts = multiply_each_penalty(objective, point)
+        gradient, hessian = differentiate_criterion(
+            posterior, point @ parts, parts.T @ posterior.curvature.solve(parts), self._dispersion
         )
-        totals = weights.sum(axis=0)
-        shares = weights / np.where(totals > 0, totals, 1.0)
-        wide_ranks = [prior.rank for _, prior in objective.shrunk_terms]
-        ranks = np.append(shares.sum(axis=1), wide_ranks)
-        gradient = squares + posterior.traces - ranks
-        overlaps = parts.T @ posterior.curvature.solve(parts) / self._dispersion
-        hessian, dense = np.diag(squares - gradient) - overlaps, slice(len(weights))
-        hessian[dense, dense] = (
-            np.diag(gradient[dense])
-            - 2 * overlaps[dense, dense]
-            - weights @ posterior.marginal.dense_covariance**2 @ weights.T
-            + shares @ shares.T
-        )
+        score, totals = parts.sum(axis=1), objective.dense_weights.sum(axis=0)
+        deviance = point @ score - (model.score + score) @ (point - model.origin)
+        wide = slice(len(objective.dense_groups), None)
         prior = np.log(totals[totals > 0]).sum()
-        prior += np.log(objective.strengths[len(weights) :]) @ wide_ranks
-        value = deviance / self._dispersion + posterior.marginal.curvature.log_determinant - prior
+        prior += np.log(objective.strengths[wide]) @ objective.ranks[wide]
+        value = deviance / self._dispersion + posterior.curvature.log_determinant - prior
+        chosen = self._is_estimated
         return Criterion(
             logs, float(value), gradient[chosen], hessian[np.ix_(chosen, chosen)], logs
         )
 
 
-def _multiply_each_penalty(objective: WideObjective, point: FloatArray) -> FloatArray:
+def differentiate_criterion(
+    posterior: Posterior, squares: FloatArray, overlaps: FloatArray, dispersion: float
+) -> tuple[FloatArray, FloatArray]:
+    """Return the gradient and the Hessian of a `Criterion` of all strengths.
+
+    For the penalties S at the minimum θ, `squares` has each θ'Sθ, and `overlaps` each θ'S H⁻¹ Sθ.
+    """
+    weights, shares = posterior.objective.dense_weights, posterior.objective.dense_shares
+    squares, overlaps = squares / dispersion, overlaps / dispersion
+    gradient = squares + posterior.traces - posterior.objective.ranks
+    hessian, dense = np.diag(squares - gradient) - overlaps, slice(len(weights))
+    hessian[dense, dense] = (
+        np.diag(gradient[dense])
+        - 2 * overlaps[dense, dense]
+        - weights @ posterior.dense_covariance**2 @ weights.T
+        + shares @ shares.T
+    )
+    return gradient, hessian
+
+
+def multiply_each_penalty(objective: WideObjective, point: FloatArray) -> FloatArray:
     """Return a column for each strength: its part of the penalty's gradient at `point`."""
     parts = np.zeros((len(point), len(objective.strengths)))
     transform, count = objective.dense.transform, objective.layout.dense_count
@@ -154,7 +188,7 @@ def _multiply_each_penalty(objective: WideObjective, point: FloatArray) -> Float
     return parts
 
 
-def _list_limits(objective: WideObjective, information: Information) -> FloatArray:
+def list_log_limits(objective: WideObjective, information: Information) -> FloatArray:
     """Return the lower and the upper limit of each log strength."""
     inverse = invert_nearly_diagonal(objective.dense.transform)
     dense = np.maximum(transform_symmetric(information.dense, inverse).diagonal(), 1e-250)

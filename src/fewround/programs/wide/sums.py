@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 
+from fewround.passes.wide.cross_products import CrossProductsRequest
 from fewround.passes.wide.level_sums import Border, LevelSums, LevelSumsRequest
 from fewround.programs.wide.information import Information, convert_information
 from fewround.programs.wide.layout import Layout
@@ -65,6 +66,23 @@ def sum_information(
     request = _create_request(layout, estimate, border=border, has_scores=False)
     sums = yield from run_exchange("hubs" if border.hubs else "information", request)
     return None if sums.overflow_count else convert_information(layout, estimate, border, sums)
+
+
+def multiply_cross_table(
+    layout: Layout, information: Information, index: int, matrix: FloatArray, mantissa_bits: int
+) -> Steps[FloatArray]:
+    """Return the cross block of `information` times `matrix`, whose rows are of block `index`."""
+    request = CrossProductsRequest(
+        layout.row_design,
+        information.estimate[: layout.dense_count],
+        layout.compute_effects(information.estimate),
+        factor_index=index,
+        vectors=layout.blocks[index].mapping @ matrix,
+        is_expected=information.options.is_expected,
+        mantissa_bits=mantissa_bits,
+    )
+    result = yield from run_exchange("cross_products", request)
+    return np.asarray(layout.blocks[1 - index].mapping.T @ result.products)
 
 
 def _create_request(layout: Layout, estimate: FloatArray, **options: Any) -> LevelSumsRequest:
