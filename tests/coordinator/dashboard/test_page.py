@@ -9,6 +9,8 @@ from playwright.sync_api import expect
 
 from fewround.protocol import dashboard
 from fewround.protocol.api import ClusterStatus, JobStatus, Progress, WorkerStatus
+from tests.coordinator.processes import TABLE, restart_with_faults, set_faults, submit_fit
+from tests.end_to_end.portfolio import write_blocks
 from tests.support.browser import (
     DESKTOP_VIEWPORT,
     PHONE_VIEWPORT,
@@ -47,8 +49,8 @@ def portfolio(tmp_path_factory):
         yield created
 
 
-def open_page(browser, portfolio, token=None, **options):
-    topology = portfolio.cluster.local.topology
+def open_page(browser, cluster, token=None, **options):
+    topology = cluster.local.topology
     url, token = topology.coordinator_urls[0], token or topology.client_token
     return open_dashboard(browser, url, token, **options)
 
@@ -59,7 +61,7 @@ def assert_fits_width(page):
 
 @VIEWPORTS
 def test_held_night_leads_to_its_report_and_text_stays_text(browser, portfolio, viewport):
-    with open_page(browser, portfolio, viewport=viewport) as page:
+    with open_page(browser, portfolio.cluster, viewport=viewport) as page:
         summary = page.locator("#nights-summary")
         expect(summary).to_contain_text("1 of 3 published, 1 refused, 1 held")
         expect(summary).to_contain_text(f"delivery {DELIVERY}")
@@ -92,14 +94,32 @@ def test_held_night_leads_to_its_report_and_text_stays_text(browser, portfolio, 
 
 
 def test_refused_night_shows_its_cause(browser, portfolio):
-    with open_page(browser, portfolio) as page:
+    with open_page(browser, portfolio.cluster) as page:
         page.get_by_role("link", name="motor.typo, n1: refused").click()
         expect(page.locator(".outcome")).to_contain_text("<i>")
         expect(page.frame_locator("iframe").locator(".verdict")).to_contain_text("<i>")
 
 
+def test_job_names_the_worker_that_pauses_in_its_round(browser, tmp_path):
+    write_blocks(TABLE, tmp_path / "data", worker_count=2)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        for name in ("coordinator-1", "w1"):
+            restart_with_faults(cluster, name)
+        set_faults(cluster, pause_at_exchange="round")
+        job_id = submit_fit(cluster)
+        with open_page(browser, cluster) as page:
+            job = page.locator("#jobs li").first
+            expect(job).to_contain_text(re.compile(r"round 1.*Waiting for 1 worker: w1 \d"))
+            expect(job).to_contain_text(re.compile(r"Slowest in the last step.*w\d \d.*, w\d \d"))
+            expect(page.locator("#workers-summary li")).to_contain_text(["latew1silent for"])
+            set_faults(cluster)
+            cluster.resume("w1")
+            job.get_by_role("link", name="fit of claims").click()
+            expect(page.frame_locator("iframe").locator("body")).to_contain_text(job_id)
+
+
 def test_signing_in_and_out(browser, portfolio, tmp_path):
-    with open_page(browser, portfolio, "wrong-token") as page:
+    with open_page(browser, portfolio.cluster, "wrong-token") as page:
         error = page.locator("#sign-in-error")
         expect(error).to_have_text("The coordinators do not accept this token.")
         (tmp_path / "other.json").write_text("[")
@@ -199,7 +219,7 @@ def serve_overview(page, overview):
 
 @VIEWPORTS
 def test_first_screen_of_a_large_cluster_names_the_problems(browser, portfolio, viewport):
-    with open_page(browser, portfolio, viewport=viewport) as page:
+    with open_page(browser, portfolio.cluster, viewport=viewport) as page:
         serve_overview(page, create_large_overview())
         summary = page.locator(".summary")
         for text in ("49 of 50 published, 1 held", "peril-49", "1 slow, 100 missing", "w0997"):
@@ -227,7 +247,7 @@ def test_earlier_publication_is_not_reported_as_last_night_s(browser, portfolio,
     overview = create_large_overview()
     overview.nights[0].models.pop()
     overview.datasets[0] = replace(overview.datasets[0], **fields)
-    with open_page(browser, portfolio) as page:
+    with open_page(browser, portfolio.cluster) as page:
         serve_overview(page, overview)
         expect(page.locator("#nights-summary > strong")).to_have_text(expected)
         expect(page.locator("#nights-summary")).not_to_have_class(re.compile("success"))

@@ -48,8 +48,8 @@ export function renderSlowestWorkers({ exchange, median_seconds, slowest }) {
 }
 
 function renderTimes(label, times) {
-  const entries = times.map(({ worker, seconds }, index) => [index ? ", " : "", createElement("b", {}, worker), ` ${formatDuration(seconds)}`]);
-  return renderNote(`${label}: `, entries);
+  const renderTime = ({ worker, seconds }) => createElement("span", { class: "unit" }, createElement("b", {}, worker), ` ${formatDuration(seconds)}`);
+  return renderNote(`${label}: `, times.map((time, index) => [index > 0 && ", ", renderTime(time)]));
 }
 
 function renderFinishedJob(job, now) {

@@ -177,6 +177,7 @@ document.querySelector("main").addEventListener("click", ({ target }) => {
 
 addEventListener("hashchange", () => {
   const viewId = document.querySelector("main > *")?.id;
+  if (state) state.resource = null; // its frame may be that of a former leader
   renderPage();
   if (document.querySelector("main > *")?.id !== viewId) scrollTo(0, 0);
 });
