@@ -26,6 +26,10 @@ _Value = TypeVar("_Value")
 _Bytes = bytes | memoryview
 
 
+def get_user_cache_directory() -> Path:
+    return Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))  # noqa: PTH111
+
+
 def read_cache_file(
     path: str | Path,
     key: str,

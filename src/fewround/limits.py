@@ -9,6 +9,7 @@ MAXIMUM_BORDER_SIZE = 12_000_000  # the levels of all wide factors times the oth
 MAXIMUM_GRAPH_PAIR_COUNT = 800_000
 MAXIMUM_KEY_COUNT = 1_000_000  # of a lookup table
 MAXIMUM_TABLE_COLUMN_COUNT = 100
+MAXIMUM_TABLE_FILE_BYTES = 256 * 2**20
 MAXIMUM_ATTACHMENT_COUNT = 100  # the graphs, tables and components of a model
 MAXIMUM_ATTACHMENT_BYTES = 32 * 2**20  # compressed, of all attachments of a model
 MAXIMUM_UNPACKED_ATTACHMENT_BYTES = 128 * 2**20  # of one

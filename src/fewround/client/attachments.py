@@ -2,47 +2,62 @@
 
 import os
 from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import msgspec
-import pyarrow as pa
+import xxhash
 
-from fewround.errors import RefusalError
-from fewround.protocol.attachments import is_digest, pack_attachment
-from fewround.tabular.lookup_files import Columns, TableFile, list_table_columns, read_lookup_file
+from fewround import __version__
+from fewround.cache_files import get_user_cache_directory, load_cached_value, save_cached_value
+from fewround.limits import MAXIMUM_TABLE_FILE_BYTES
+from fewround.protocol.attachments import Attachment, is_digest
+
+_CACHE_FORMAT = 1
+_CACHED_TABLE_COUNT = 16
 
 
 def attach_tables(model: dict[str, Any]) -> dict[str, Any]:
     """Return `model` with a digest for each table, and its content among the `attachments`."""
     if not isinstance(sources := model["tables"], Mapping):
         return model  # the coordinator refuses it
-    tables, attachments = {}, list(model.get("attachments") or ())
+    tables, attachments = dict(sources), list(model.get("attachments") or ())
     for name, source in sources.items():
-        tables[name] = source
         if not is_digest(source):
-            attachments.append(pack_attachment(_read_table(name, source), f"The table {name!r}"))
+            attachments.append(_load_table(name, source))
             tables[name] = attachments[-1].digest
     return model | {"tables": tables, "attachments": msgspec.to_builtins(attachments)}
 
 
-def _read_table(name: str, source: Any) -> Columns:
+def _load_table(name: str, source: Any) -> Attachment:
+    """A file is converted once, since that and its imports take longer than a loaded fit."""
     if isinstance(source, str | os.PathLike):
         source = {"file": source}
-    try:
-        if isinstance(source, Mapping) and isinstance(source.get("file"), str | os.PathLike):
-            options = {**source, "file": os.fspath(source["file"])}
-            return read_lookup_file(name, msgspec.convert(options, TableFile))
-        return list_table_columns(_convert_frame(source))
-    except (ValueError, TypeError, pa.ArrowException) as error:
-        raise RefusalError(
-            "invalid_model", f"Cannot use the table {name!r}: {error}", [name]
-        ) from None
+    key, directory = None, get_user_cache_directory() / "fewround" / "tables"
+    if isinstance(source, Mapping) and isinstance(source.get("file"), str | os.PathLike):
+        source = {**source, "file": os.fspath(source["file"])}
+        key = _compute_cache_key(source)
+    if key and (attachment := load_cached_value(directory / key, key, Attachment)):
+        return attachment
+    from fewround.tabular.lookup_files import pack_table
+
+    attachment = pack_table(name, source)
+    if key and key == _compute_cache_key(source):  # the file has not changed meanwhile
+        save_cached_value(directory / key, key, attachment, is_synced=False)
+        with suppress(OSError):
+            for path in sorted(directory.iterdir(), key=os.path.getmtime)[:-_CACHED_TABLE_COUNT]:
+                path.unlink()
+    return attachment
 
 
-def _convert_frame(frame: Any) -> pa.Table:
-    """A named index of pandas becomes the first column."""
-    if any(getattr(getattr(frame, "index", None), "names", ())):
-        frame = frame.reset_index()
-    if hasattr(frame, "iloc"):
-        return pa.Table.from_pandas(frame, preserve_index=False)
-    return pa.table(frame)
+def _compute_cache_key(source: dict[str, Any]) -> str | None:
+    """Return a digest of the file's content and options, or None if the reader must refuse it."""
+    path = Path(source["file"])
+    with suppress(OSError, ValueError):
+        if path.is_file() and path.stat().st_size <= MAXIMUM_TABLE_FILE_BYTES:
+            options = _CACHE_FORMAT, __version__, source | {"file": path.suffix}
+            digest = xxhash.xxh3_128(ascii(options).encode())
+            digest.update(path.read_bytes())
+            return digest.hexdigest()
+    return None

@@ -57,10 +57,7 @@ def format_model(model: ModelSpecification) -> str:
         if key not in ("terms", "attachments", *ATTACHED_OPTIONS)
         and getattr(model, key) != getattr(defaults, key)
     ]
-    if model.attachments or model.graphs:
-        from fewround.model.attachments import describe_attachments  # a slow import
-
-        settings += [f"{key}: {text}" for key, text in describe_attachments(model).items()]
+    settings += [f"{key}: {text}" for key, text in model.describe_attachments().items()]
     lines = [" ".join(text.split()) for text in model.list_definitions()]
     return "\n".join(map(escape_text, [*lines, ", ".join(settings)]))
 

@@ -3,10 +3,11 @@
 import unicodedata
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 
+from fewround.columns.dictionary_cache import load_for_dictionary
 from fewround.columns.float32_labels import map_shortest_decimals
 from fewround.columns.operations import get_entries, shorten_float32
 from fewround.protocol.aggregate import Label
@@ -23,10 +24,15 @@ def compose_column(column: Column) -> Column:
     """Return a stored column with its text in NFC. Its dictionary may then repeat a label."""
     if column.kind != "string":
         return column
-    labels = get_entries(column).tolist()
-    if unicodedata.is_normalized("NFC", "\n".join(labels)):
-        return column
-    return replace(column, dictionary=np.array(list(map(compose_accents, labels)), object))
+    entries = get_entries(column)
+
+    def compose_entries() -> tuple[Any, ...]:
+        if unicodedata.is_normalized("NFC", "\n".join(labels := entries.tolist())):
+            return ()
+        return (np.array(list(map(compose_accents, labels)), object),)
+
+    composed = load_for_dictionary(entries, "NFC", compose_entries)
+    return replace(column, dictionary=composed[0]) if composed else column
 
 
 def normalize_label(label: Label) -> Label:

@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 
+from fewround.columns.dictionary_cache import load_for_dictionary
 from fewround.columns.operations import (
     NUMERIC_KINDS,
     TIME_KINDS,
@@ -55,30 +56,43 @@ class _Index:
         defaults = [] if default is None else [default]
         codes = {value: code for code, value in enumerate(dict.fromkeys([*values, *defaults]))}
         self.values = np.array(list(codes), object if isinstance(values[0], str) else None)
-        self.default_code = None if default is None else codes[default]
         self.missing_code = len(codes)
+        self.default_code = self.missing_code if default is None else codes[default]
         self.key_count = len(keys)
         self.has_integer_keys = set(map(type, keys)) == {int} and max(map(abs, keys)) < 2**62
         self._keys = np.array(keys, np.int64 if self.has_integer_keys else object)
         self._codes = np.fromiter(map(codes.get, values), np.min_scalar_type(len(codes)), len(keys))
 
-    def find_labels(self, labels: Sequence[Label]) -> Array:
-        found = map(self.codes_by_key.get, labels, repeat(self.missing_code))
+    def find_labels(self, labels: Sequence[Label], other_code: int) -> Array:
+        found = map(self.codes_by_key.get, labels, repeat(other_code))
         return np.fromiter(found, self._codes.dtype, len(labels))
+
+    def find_texts(self, texts: Array) -> Array:
+        """Text that a spreadsheet may have changed into a key does not get the default."""
+        codes = self.find_labels(texts.tolist(), self.missing_code)
+        if self.default_code != self.missing_code:
+            indices = np.flatnonzero(codes == self.missing_code)
+            is_unlisted = [self.find_similar_key(text) is None for text in texts[indices].tolist()]
+            codes[indices[np.array(is_unlisted, np.bool_)]] = self.default_code
+        return codes
+
+    def find_similar_key(self, text: str) -> str | None:
+        plain = spell_plainly(text)
+        return plain if plain in self.codes_by_key else self._keys_by_spelling.get(plain)
 
     @cached_property
     def codes_by_key(self) -> dict[Any, int]:
         return dict(zip(self._keys.tolist(), self._codes.tolist(), strict=True))
 
     @cached_property
-    def keys_by_spelling(self) -> dict[str, str]:
+    def _keys_by_spelling(self) -> dict[str, str]:
         """The text keys that differ from their plain spelling."""
         return {plain: key for key in self._keys.tolist() if (plain := spell_plainly(key)) != key}
 
     @cached_property
     def find_integers(self) -> Callable[[Array], Array]:
         """A function of an array of integers, if `has_integer_keys`."""
-        keys, missing = self._keys, self._codes.dtype.type(self.missing_code)
+        keys, default = self._keys, self._codes.dtype.type(self.default_code)
         low, size = keys.min(), int(keys.max() - keys.min()) + 1
         if size > min(_MAXIMUM_DENSE_RANGE, _MAXIMUM_DENSE_RATIO * len(keys)):
             order = np.argsort(keys)
@@ -86,10 +100,10 @@ class _Index:
 
             def search_keys(entries: Array) -> Array:
                 indices = keys.searchsorted(entries).clip(max=len(keys) - 1)
-                return np.asarray(np.where(keys[indices] == entries, codes[indices], missing))
+                return np.asarray(np.where(keys[indices] == entries, codes[indices], default))
 
             return search_keys
-        table = np.full(size + 1, missing)
+        table = np.full(size + 1, default)
         table[keys - low] = self._codes
 
         def index_table(entries: Array) -> Array:
@@ -159,20 +173,19 @@ def evaluate_lookup(node: Expression, operands: list[Column]) -> Column:
     index = _get_index(node, operands[0])
     column = convert_to_local_times(node, operands[0])
     require_exact_values(node, column)
-    is_integer = column.kind == "integer" and np.can_cast(get_entries(column).dtype, np.int64)
-    if is_integer and index.has_integer_keys:
-        codes = index.find_integers(get_entries(column))
+    entries = get_entries(column)
+    if column.kind == "integer" and np.can_cast(entries.dtype, np.int64) and index.has_integer_keys:
+        codes = index.find_integers(entries)
+    elif column.kind == "string" and node.operator == "table_lookup":  # its text is in NFC
+        codes = load_for_dictionary(entries, node, lambda: index.find_texts(entries))
     else:
         column = index_column(column)
-        if column.kind == "string" and node.operator == "table_lookup":  # its text is in NFC
-            codes = index.find_labels(get_entries(column).tolist())
-        else:
-            codes = index.find_labels(list_labels(node, column, index.codes_by_key))
-    if codes.max() == index.missing_code:
-        is_missing = codes == index.missing_code
-        _check_missing_keys(node, index, column, is_missing)
-        codes[is_missing] = index.default_code or 0
+        codes = index.find_labels(list_labels(node, column, index.codes_by_key), index.default_code)
     rows = expand_entries(column, codes)
+    if rows.max() == index.missing_code:
+        if row_count := count_rows(column, codes == index.missing_code):
+            raise EvaluationError(_describe_missing_keys(node, index, column), node, row_count)
+        rows = np.where(rows == index.missing_code, 0, rows)  # those are null
     if index.values.dtype == object:
         return Column("string", rows, index.values, column.nulls)
     values = store_booleans(index.values)
@@ -182,31 +195,19 @@ def evaluate_lookup(node: Expression, operands: list[Column]) -> Column:
     return result
 
 
-def _check_missing_keys(node: Expression, index: _Index, column: Column, is_missing: Array) -> None:
-    """Refuse them without a default, and text that a spreadsheet may have changed into a key."""
-    is_text = column.kind == "string" and node.operator == "table_lookup"
-    if index.default_code is not None and not is_text:
-        return
-    if not (row_count := count_rows(column, is_missing)):
-        return
+def _describe_missing_keys(node: Expression, index: _Index, column: Column) -> str:
     if node.operator == "lookup":
-        problem = "a value is not a key of lookup(); add it, or pass default="
-        raise EvaluationError(problem, node, row_count)
-    column = index_column(column)
-    used = Column(column.kind, get_used_entries(column))
+        return "a value is not a key of lookup(); add it, or pass default="
+    used = Column(column.kind, get_used_entries(index_column(column)))
     labels = [x for x in list_labels(node, used, index.codes_by_key) if x not in index.codes_by_key]
-    for label in map(str, labels) if is_text else ():
-        plain = spell_plainly(label)
-        if key := plain if plain in index.codes_by_key else index.keys_by_spelling.get(plain):
-            problem = (
+    for label in labels if column.kind == "string" else ():
+        if (key := index.find_similar_key(str(label))) is not None:
+            return (
                 f"{label!r} differs from the key {key!r} of the table {node.constants[1]} only in"
                 " leading zeros or spaces; spell the key as the rows do, or add it"
             )
-            raise EvaluationError(problem, node, count_rows(column, get_entries(column) == label))
-    if index.default_code is None:
-        names = abbreviate_names(map(repr, sorted(labels, key=str)), 3)
-        problem = f"the table {node.constants[1]} has no key {names}; add it, or pass default="
-        raise EvaluationError(problem, node, row_count)
+    names = abbreviate_names(map(repr, sorted(labels, key=str)), 3)
+    return f"the table {node.constants[1]} has no key {names}; add it, or pass default="
 
 
 def spell_plainly(text: str) -> str:

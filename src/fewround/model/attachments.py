@@ -58,9 +58,13 @@ def resolve_attachments(
         option: {name: attach_content(option, name, item) for name, item in items.items()} or None
         for option, items in options.items()
     }
-    resolved = select_attachments(replace(specification, **digests), attachments)
-    describe_attachments(resolved)  # it reads each one
-    return resolved
+    descriptions = {
+        digest: _describe_attachment(option, name, digest)
+        for option, items in digests.items()
+        for name, digest in (items or {}).items()
+    }
+    described = (replace(x, description=descriptions.get(x.digest, "")) for x in attachments)
+    return select_attachments(replace(specification, **digests), described)
 
 
 def select_attachments(
@@ -78,31 +82,14 @@ def select_attachments(
     return replace(specification, attachments=tuple(map(selected.pop, sorted(digests))) or None)
 
 
-def describe_attachments(specification: ModelSpecification) -> dict[str, str]:
-    """Return, by texts such as "table zones", ones such as "35,000 keys (3f2a9c01)"."""
-    descriptions = {}
-    for name, graph in (specification.graphs or {}).items():
-        descriptions[f"graph {name}"] = (
-            _describe_graph(name, graph) if isinstance(graph, str) else f"{len(graph):,} pairs"
-        )
-    for name, table in (specification.tables or {}).items():
-        count = summarize_table(str(table), name).key_count
-        descriptions[f"table {name}"] = f"{count:,} keys ({abbreviate_digest(str(table))})"
-    for name, model in (specification.models or {}).items():
-        descriptions[f"model {name}"] = f"job {read_component(str(model)).job_id}"
-    return descriptions
-
-
-def list_model_settings(specification: ModelSpecification) -> dict[str, Any]:
-    """Return the options for display, with a description instead of each attachment."""
-    omitted: dict[str, Any] = dict.fromkeys((*ATTACHED_OPTIONS, "attachments"))
-    settings: dict[str, Any] = msgspec.to_builtins(replace(specification, **omitted))
-    return settings | describe_attachments(specification)
-
-
 @functools.lru_cache(maxsize=256)
-def _describe_graph(name: str, digest: str) -> str:
-    return f"{len(load_graph({name: digest}, name)):,} pairs ({abbreviate_digest(digest)})"
+def _describe_attachment(option: str, name: str, digest: str) -> str:
+    """It refuses one that is not valid."""
+    if option == "models":
+        return f"job {read_component(digest).job_id}"
+    if option == "graphs":
+        return f"{len(load_graph({name: digest}, name)):,} pairs ({abbreviate_digest(digest)})"
+    return f"{summarize_table(digest, name).key_count:,} keys ({abbreviate_digest(digest)})"
 
 
 def _read_source(subject: str, document: dict[str, Any]) -> ComponentSource:

@@ -35,8 +35,8 @@ def run_with_attachments(
         attachments += _read_attachments(submission.fit)
     fits = {name: replace(fit, model=detach_model(fit.model)) for name, fit in fits.items()}
     result = yield from create_program(submission, fits)
-    if isinstance(result, FitResult):
-        result.model = select_attachments(result.model, attachments)
+    if isinstance(result, FitResult):  # the first model's descriptions take precedence
+        result.model = select_attachments(result.model, reversed(attachments))
     return result
 
 

@@ -33,6 +33,7 @@ _lock = threading.Lock()
 class Attachment(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     digest: str
     content: bytes  # JSON, compressed with Zstandard
+    description: str = ""  # such as "35,000 keys (3f2a9c01)"; `resolve_attachments` sets it
 
     def __post_init__(self) -> None:
         with _lock:

@@ -2,7 +2,7 @@
 
 from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct, structs
+from msgspec import Meta, Struct, structs, to_builtins
 
 from fewround.limits import MAXIMUM_GRAPH_PAIR_COUNT
 from fewround.protocol.attachments import Attachment, is_digest
@@ -78,6 +78,23 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
         return ModelSpecification(
             formula=formula, tables=self.tables, models=self.models, **options
         )
+
+    def describe_attachments(self) -> dict[str, str]:
+        """Return the description of each, by a text such as "table zones"."""
+        descriptions = {item.digest: item.description for item in self.attachments or ()}
+        return {
+            f"{option.removesuffix('s')} {name}": (
+                descriptions.get(item, "") if isinstance(item, str) else f"{len(item):,} pairs"
+            )
+            for option in ATTACHED_OPTIONS
+            for name, item in (getattr(self, option) or {}).items()
+        }
+
+    def list_settings(self) -> dict[str, Any]:
+        """Return the options for display, with a description instead of each attachment."""
+        omitted: dict[str, Any] = dict.fromkeys((*ATTACHED_OPTIONS, "attachments"))
+        settings: dict[str, Any] = to_builtins(structs.replace(self, **omitted))
+        return settings | self.describe_attachments()
 
     def remove_attachments(self) -> "ModelSpecification":
         return structs.replace(self, attachments=None) if self.attachments else self

@@ -20,7 +20,6 @@ from numpy.polynomial import Polynomial
 from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
-from fewround.model.attachments import list_model_settings
 from fewround.model.average_levels import AVERAGE_LEVEL, has_average_level
 from fewround.model.design.design import Design, Factor, Term, Variable, restore_cells
 from fewround.model.design.saved import load_model
@@ -179,7 +178,7 @@ def compare_fits(first: FitResult, second: FitResult) -> FitComparison:
     for contrast, name in itertools.chain(*(s.list_contrasts(factors) for s in (before, after))):
         names.setdefault(contrast, name)
     is_same_link = first.model.link == second.model.link
-    old_model, new_model = map(list_model_settings, (first.model, second.model))
+    old_model, new_model = first.model.list_settings(), second.model.list_settings()
     coefficients, rebased = [], list(_list_rebased_terms(before, after.design))
     for contrast, name in names.items():
         old, new = (side.evaluate_contrast(contrast, factors) for side in (before, after))

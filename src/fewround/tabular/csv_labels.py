@@ -88,7 +88,8 @@ def _has_quoted_labels(file: CsvFile, cells: Cells) -> bool:
 
 
 def _trim_label(label: str) -> str:
-    return compose_accents(re.sub(r"\r\n?", "\n", label).strip())
+    label = label.replace("\r\n", "\n").replace("\r", "\n").strip()
+    return label if label.isascii() else compose_accents(label)
 
 
 @dataclass
@@ -101,9 +102,10 @@ class _LabelMatcher:
     def __post_init__(self) -> None:
         self._by_trimmed: dict[str, list[str]] = defaultdict(list)
         self._booleans: dict[str, list[str]] = defaultdict(list)
-        for label in sorted(self.known.labels):
-            if re.fullmatch(BOOLEAN, label):
-                self._booleans[label.lower()].append(label)
+        labels = self.known.labels
+        for label in sorted(filter(re.compile(BOOLEAN).fullmatch, labels)):
+            self._booleans[label.lower()].append(label)
+        for label in [label for label in labels if _trim_label(label) != label]:
             self._by_trimmed[_trim_label(label)].append(label)
 
     def list_readings(
@@ -130,4 +132,7 @@ class _LabelMatcher:
         return [None] if self.known.is_complete else [None, trimmed]
 
     def _find_labels(self, text: str) -> list[str]:
-        return [text] if text in self.known.labels else self._by_trimmed.get(_trim_label(text), [])
+        if text in self.known.labels:
+            return [text]
+        trimmed = _trim_label(text)
+        return self._by_trimmed.get(trimmed, []) + [trimmed] * (trimmed in self.known.labels)

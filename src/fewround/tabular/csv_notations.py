@@ -25,6 +25,8 @@ def find_reformatted_labels(texts: Sequence[str], labels: set[str]) -> dict[str,
 
     A label that also occurs in `texts` has kept its notation, so no other text stands for it.
     """
+    if labels.issuperset(texts):  # a lookup table may have a million labels
+        return {}
     absent_labels = sorted(labels.difference(texts))
     candidates = defaultdict(list)
     for label, values in zip(absent_labels, _parse_values(absent_labels), strict=True):

@@ -72,7 +72,7 @@ def check_total_labels(cells: Cells, csv_format: CsvFormat) -> None:
         known_groups = cells.values.filter(pc.is_in(cells.values, groups))
         labels.append(candidates.filter(pc.is_in(groups, known_groups)))
     is_total = pc.is_in(cells.values, pa.concat_arrays(labels))
-    kept_labels = pa.array(list(csv_format.kept_labels), pa.string())
+    kept_labels = pa.array(list(csv_format.kept_labels) if is_total.true_count else [], pa.string())
     is_total = pc.and_not(is_total, pc.is_in(cells.values, kept_labels))
     checked = cells.indices[:-1] if csv_format.keeps_last_row else cells.indices
     if is_total.true_count and is_total.take(checked).true_count:

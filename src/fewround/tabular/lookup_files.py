@@ -1,6 +1,7 @@
-"""A lookup table's file or frame as the columns that a model carries, with the keys first."""
+"""A lookup table's file or frame as an attachment: its columns, with the keys first."""
 
 import re
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Literal
 
@@ -9,10 +10,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fewround.errors import RefusalError, suggest_match
-from fewround.limits import MAXIMUM_KEY_COUNT, MAXIMUM_UNPACKED_ATTACHMENT_BYTES
+from fewround.limits import MAXIMUM_KEY_COUNT, MAXIMUM_TABLE_FILE_BYTES
+from fewround.protocol.attachments import Attachment, pack_attachment
 from fewround.tabular.csv_cells import CsvFormat, has_only_matches
 from fewround.tabular.csv_types import convert_columns
-from fewround.tabular.parquet_tables import add_range_indexes, iterate_parquet_tables
 from fewround.tabular.table_files import (
     check_names,
     is_parquet_file,
@@ -40,14 +41,38 @@ class TableFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     keep_label: str | list[str] = []
 
 
-def read_lookup_file(name: str, source: TableFile) -> Columns:
+def pack_table(name: str, source: Any) -> Attachment:
+    """`source` has the fields of `TableFile`, or is a frame or a dictionary of columns."""
+    try:
+        if isinstance(source, Mapping) and isinstance(source.get("file"), str):
+            columns = _read_file(name, msgspec.convert(source, TableFile))
+        else:
+            columns = _list_columns(_convert_frame(source))
+    except (ValueError, TypeError, pa.ArrowException) as error:
+        message = f"Cannot use the table {name!r}: {error}"
+        raise RefusalError("invalid_model", message, [name]) from None
+    return pack_attachment(columns, f"The table {name!r}")
+
+
+def _convert_frame(frame: Any) -> pa.Table:
+    """A named index of pandas becomes the first column."""
+    if any(getattr(getattr(frame, "index", None), "names", ())):
+        frame = frame.reset_index()
+    return (
+        pa.Table.from_pandas(frame, preserve_index=False)
+        if hasattr(frame, "iloc")
+        else pa.table(frame)
+    )
+
+
+def _read_file(name: str, source: TableFile) -> Columns:
     path = Path(source.file)
     try:
         with refuse_unreadable_file(path):
-            if path.stat().st_size > 2 * MAXIMUM_UNPACKED_ATTACHMENT_BYTES:
-                raise ValueError(f"it exceeds {MAXIMUM_UNPACKED_ATTACHMENT_BYTES >> 19} MiB.")
+            if path.stat().st_size > MAXIMUM_TABLE_FILE_BYTES:
+                raise ValueError(f"it exceeds {MAXIMUM_TABLE_FILE_BYTES >> 20} MiB.")
             table = _read_parquet(path) if is_parquet_file(path) else _read_csv(path, source)
-            return list_table_columns(table, source.key)
+            return _list_columns(table, source.key)
     except RefusalError as error:
         message, count = _OPTION.subn(lambda found: found[1].replace("-", "_"), str(error))
         example = (
@@ -56,7 +81,7 @@ def read_lookup_file(name: str, source: TableFile) -> Columns:
         raise RefusalError("invalid_model", message + example * bool(count), [name]) from None
 
 
-def list_table_columns(table: pa.Table, key_name: str | None = None) -> Columns:
+def _list_columns(table: pa.Table, key_name: str | None = None) -> Columns:
     """Raise `ValueError` for too many rows, or a column whose type no expression has."""
     check_names(names := table.column_names)
     if table.num_rows > MAXIMUM_KEY_COUNT:
@@ -66,7 +91,10 @@ def list_table_columns(table: pa.Table, key_name: str | None = None) -> Columns:
     texts = columns[key_name].cast(pa.string())
     if has_only_matches(texts, _SHORT_INTEGER):  # they match rows of numbers and of text alike
         columns[key_name] = texts.cast(pa.int64())
-    return {name: column.to_pylist() for name, column in columns.items()}
+    table = pa.table(columns)
+    if not table[key_name].null_count:  # otherwise the refusal names the row
+        table = table.sort_by(key_name)  # it compresses better, and its digest ignores the order
+    return dict(table.to_pydict())
 
 
 def _find_key_name(names: list[str], key_name: str | None) -> str:
@@ -77,6 +105,8 @@ def _find_key_name(names: list[str], key_name: str | None) -> str:
 
 def _read_parquet(path: Path) -> pa.Table:
     """At most two batches are needed to tell whether it has too many rows."""
+    from fewround.tabular.parquet_tables import add_range_indexes, iterate_parquet_tables
+
     tables = add_range_indexes(iterate_parquet_tables(path, MAXIMUM_KEY_COUNT + 1), path)
     table = next(tables)
     while table.num_rows <= MAXIMUM_KEY_COUNT and (part := next(tables, None)) is not None:

@@ -15,7 +15,6 @@ from fewround.blocks.path_encoding import decode_path
 from fewround.errors import RefusalError, abbreviate_names, suggest_match
 from fewround.tabular.csv_cells import Cells, CsvFile, CsvFormat, has_only_matches, read_cells
 from fewround.tabular.csv_types import convert_columns
-from fewround.tabular.parquet_tables import iterate_parquet_tables
 
 _BATCH_ROW_COUNT = 2**20
 
@@ -35,6 +34,8 @@ def read_table(
             file = read_csv(path, csv_format or CsvFormat())
             on_blank_rows(file.blank_row_count)
             return convert_columns(file, csv_format or CsvFormat())[0]
+        from fewround.tabular.parquet_tables import iterate_parquet_tables  # imports Numba
+
         source = pa.BufferReader(stream.read())
         table = pa.concat_tables(iterate_parquet_tables(source, _BATCH_ROW_COUNT))
         check_names(table.column_names)

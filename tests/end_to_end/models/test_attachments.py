@@ -118,7 +118,7 @@ def test_registered_models_are_refitted_after_restarts(cluster, fit_path, direct
     assert ratio == pytest.approx(totals.claims.sum() / totals.offset.sum(), rel=1e-3)
     cluster.run_command("verify", combined, "--recompute")
     assert cluster.client.update_model("combined", where="age > 20")["version"] == 2
-    ZONES[::-1].to_parquet(tmp_path / "zones.parquet")
+    ZONES.assign(loading=1.0).to_parquet(tmp_path / "zones.parquet")
     assert (
         cluster.client.update_model("zoned", tables={"zones": tmp_path / "zones.parquet"})[
             "version"

@@ -17,7 +17,7 @@ from fewround.coordinator.models import decisions, records
 from fewround.coordinator.models.imports import create_imported_result
 from fewround.coordinator.models.lineage import Lineage
 from fewround.errors import RefusalError
-from fewround.model.attachments import describe_attachments, resolve_attachments
+from fewround.model.attachments import resolve_attachments
 from fewround.model.formula.parser import check_specification
 from fewround.protocol.api import FitReference
 from fewround.protocol.models import (
@@ -57,7 +57,7 @@ class ModelRegistry:
         }
         fields["design_from"] = model.design_from.job_id if model.design_from else None
         fields["model"] = model.model.remove_attachments()
-        fields["attachments"] = describe_attachments(model.model)
+        fields["attachments"] = model.model.describe_attachments()
         published = decisions.find_previous_result(history)
         return ModelDescription(**fields, published=published, latest=next(reversed(history), None))
 

@@ -7,10 +7,10 @@ import numpy as np
 
 from fewround.kernels.fused.chunks import iterate_chunks
 from fewround.kernels.fused.compiler import get_kernel
+from fewround.kernels.fused.computed import ComputedColumn
 from fewround.kernels.fused.domains import Domain
 from fewround.kernels.fused.driver import add_slices, freeze_array
 from fewround.kernels.fused.function import count_tile_floats
-from fewround.kernels.fused.inputs import ComputedColumn
 from fewround.kernels.fused.runs import FusedRun
 from fewround.kernels.fused.shape import DEVIANCE, EXPECTED, NULL_TERMS, NULL_WEIGHT, PEARSON
 from fewround.kernels.fused.tables import RunTables
@@ -76,7 +76,7 @@ class Execution:
             check_interrupt()
             domain = Domain(plan.model.design, chunk.slot_count, chunk.columns, plan.constants)
             arrays: dict[int, Any] = {
-                i: np.ascontiguousarray(c.compute(domain), c.dtype) for i, c in computed.items()
+                i: c.load_chunk(part, chunk.first_slot, domain) for i, c in computed.items()
             }
             for index, array in arrays.items():
                 operands[index] = array.ctypes.data - chunk.first_slot * array.itemsize

@@ -11,33 +11,29 @@ from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
+import xxhash
 from msgspec import structs
 from numpy.typing import NDArray
 
 from fewround.columns.construction import slice_column
 from fewround.columns.operations import NUMERIC_KINDS, select_rows
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
+from fewround.expressions.nodes import Expression, iterate_nodes, list_columns, reads_attachment
+from fewround.kernels.fused.computed import ComputedColumn
 from fewround.kernels.fused.domains import Domain
 from fewround.kernels.fused.shape import Argument, Codes, Value
 from fewround.kernels.fused.splines import SplineTable, create_spline_table
 from fewround.kernels.fused.values import FUNCTIONS
-from fewround.model.design.design import Design, Variable
+from fewround.model.design.design import Design, Factor, Variable
 from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.codec import encode_value
 from fewround.protocol.rows import Column
 from fewround.segments.format import Part
 
 OUTER = Codes("outer")
 _SMALL_EXPONENTS = [Expression("constant", constants=(exponent,)) for exponent in range(2, 9)]
 _MAXIMUM_RANGE = 2**12  # of the integers that serve as their own codes
-
-
-class ComputedColumn(NamedTuple):
-    """The content of an `Argument` whose array exists only for a chunk of slots."""
-
-    names: list[str]
-    dtype: type
-    compute: Callable[[Domain], NDArray[Any]]
+_MAXIMUM_ATTACHED_COUNT = 2**16  # of codes; with more, a cached `ComputedColumn` is faster
 
 
 class Levels(NamedTuple):
@@ -98,9 +94,28 @@ class PartInputs:
         if len(all_codes := self.find_codes(expression)) > 1 or None in all_codes:
             return None
         codes = next(iter(all_codes), None)
+        if self.domains[codes].code_count > _MAXIMUM_ATTACHED_COUNT and reads_attachment(
+            expression
+        ):
+            return None
         with suppress(RefusalError):  # the cause may be a code that no slot has
             return codes, evaluate(self.domains[codes])
         return None
+
+    def _create_column(
+        self,
+        expression: Expression,
+        dtype: type,
+        evaluate: Callable[[Domain], NDArray[Any]],
+        factor: Factor | None = None,
+    ) -> ComputedColumn:
+        names = list_columns(expression)
+        is_cached = reads_attachment(expression) and self._constants.keys().isdisjoint(names)
+        types = [item for item in self._design.roles.column_types if item[0] in names]
+        key = (
+            xxhash.xxh3_128_digest(encode_value((expression, factor, types))) if is_cached else None
+        )
+        return ComputedColumn(names, dtype, evaluate, key)
 
     def _find_levels(self, factor_index: int) -> Levels:
         factor = self._design.factors[factor_index]
@@ -111,7 +126,7 @@ class PartInputs:
         if tabulated := self._tabulate_input(factor.expression, evaluate):
             return Levels(*tabulated)
         dtype = np.min_scalar_type(len(factor.levels))
-        column = ComputedColumn(list_columns(factor.expression), dtype.type, evaluate)
+        column = self._create_column(factor.expression, dtype.type, evaluate, factor)
         return Levels(Codes("slot", dtype.itemsize, Argument(column)), None)
 
     def tabulate_variable(self, index: int) -> tuple[Codes | None, FloatArray] | None:
@@ -125,7 +140,7 @@ class PartInputs:
             return domain.evaluate_condition(expression)
 
         if not (tabulated := self._tabulate_input(expression, evaluate)):
-            column = ComputedColumn(list_columns(expression), np.uint8, evaluate)
+            column = self._create_column(expression, np.uint8, evaluate)
             return Value("load", settings=(Argument(column), "uint8"))
         codes, table = tabulated
         return bool(table[0]) if table.all() or not table.any() else _create_lookup(codes, table)
@@ -147,7 +162,7 @@ class PartInputs:
             value = self._load_column(expression) if expression.operator == "column" else None
             if not value and (tabulated := self._tabulate_input(expression, evaluate)):
                 value = _create_lookup(*tabulated)
-            column = ComputedColumn(list_columns(expression), np.float64, evaluate)
+            column = self._create_column(expression, np.float64, evaluate)
             computed = Value("load", settings=(Argument(column), "float64"))
             self._values[expression] = value or self._trace_expression(expression) or computed
         return self._values[expression]
@@ -178,7 +193,14 @@ class PartInputs:
         if expression.operator == "constant":
             return not isinstance(expression.constants[0], str)
         if expression.operator != "column":
-            return expression.operator in (*FUNCTIONS, "spline", "polynomial", "power", "lookup")
+            return expression.operator in (
+                *FUNCTIONS,
+                "spline",
+                "polynomial",
+                "power",
+                "lookup",
+                "predict",
+            )
         name = str(expression.constants[0])
         groups = self._constants, self._part.columns, *(d.columns for d in self.domains.values())
         first = slice_column(next(group[name] for group in groups if name in group), 0, 1)

@@ -3,7 +3,6 @@
 import jinja2
 
 from fewround.errors import Reason
-from fewround.model.attachments import list_model_settings
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.results.effects import FittedModel
 from fewround.results.report.charts import format_number
@@ -103,7 +102,7 @@ def render_refusal(
 
 
 def _list_settings(fit: FitResult) -> list[str]:
-    model = list_model_settings(fit.model)
+    model = fit.model.list_settings()
     del model["formula"], model["terms"]
     return [f"{key}: {value}" for key, value in model.items() if value]
 
