@@ -43,6 +43,8 @@ LOOKUP_OPERATORS = ("lookup", "table_lookup")
 
 _INTEGER = re.compile(r"([-+]?[0-9]{1,19})(\.0*)?")
 _FRACTION = re.compile(r"[-+]?[0-9]*\.[0-9]+")
+_GROUPED_INTEGER = re.compile("[1-9][0-9]{0,2}(?:[.,' \xa0\u202f][0-9]{3})+")
+_FORMATTED_INTEGER = re.compile(f"([0-9]+)[.,]0{{1,2}}|{_GROUPED_INTEGER.pattern}")
 _BOOLEANS = {"false": 0, "true": 1}
 _KINDS: dict[str, ColumnKind] = {"f": "float", "i": "integer", "b": "boolean"}
 _MAXIMUM_DENSE_RANGE = 2**24  # of integer keys that index an array
@@ -77,7 +79,7 @@ class _Index:
         return codes
 
     def find_similar_key(self, text: str) -> str | None:
-        plain = spell_plainly(text)
+        plain = _spell_plainly(text)
         return plain if plain in self.codes_by_key else self._keys_by_spelling.get(plain)
 
     @cached_property
@@ -86,8 +88,8 @@ class _Index:
 
     @cached_property
     def _keys_by_spelling(self) -> dict[str, str]:
-        """The text keys that differ from their plain spelling."""
-        return {plain: key for key in self._keys.tolist() if (plain := spell_plainly(key)) != key}
+        keys = self._keys.tolist()
+        return {text: key for key in keys for text in list_key_spellings(key) if text != key}
 
     @cached_property
     def find_integers(self) -> Callable[[Array], Array]:
@@ -129,7 +131,8 @@ def list_lookup_pairs(
     if None in converted:
         problem = (
             f"each row has {'a number' if has_numeric_keys else 'text'}, unlike the key"
-            f" {keys[converted.index(None)]!r} of the table {node.constants[1]}; correct that key"
+            f" {keys[converted.index(None)]!r} of the table {node.constants[1]}; correct that"
+            " key, or state its column's format with the table's options `number` and `decimal`"
         )
         raise EvaluationError(problem, node)
     _check_distinct_keys(node, keys, converted)
@@ -137,6 +140,8 @@ def list_lookup_pairs(
 
 
 def _parse_number(text: str) -> float | None:
+    if _GROUPED_INTEGER.fullmatch(text):  # 1.200 may be 1200
+        return None
     if found := _INTEGER.fullmatch(text):
         return int(found[1])
     return float(text) if _FRACTION.fullmatch(text) else _BOOLEANS.get(text.lower())
@@ -204,12 +209,19 @@ def _describe_missing_keys(node: Expression, index: _Index, column: Column) -> s
         if (key := index.find_similar_key(str(label))) is not None:
             return (
                 f"{label!r} differs from the key {key!r} of the table {node.constants[1]} only in"
-                " leading zeros or spaces; spell the key as the rows do, or add it"
+                " leading zeros, spaces or the format of a number; spell the key as the rows do, or add it"
             )
     names = abbreviate_names(map(repr, sorted(labels, key=str)), 3)
     return f"the table {node.constants[1]} has no key {names}; add it, or pass default="
 
 
-def spell_plainly(text: str) -> str:
+def list_key_spellings(key: str) -> tuple[str, ...]:
+    """Return the texts, without leading zeros and outer spaces, that may have become `key`."""
+    if found := _FORMATTED_INTEGER.fullmatch(plain := _spell_plainly(key)):
+        return plain, found[1] or re.sub("[^0-9]", "", plain)
+    return (plain,)
+
+
+def _spell_plainly(text: str) -> str:
     text = text.strip()
     return (text.lstrip("0") or "0") if text.isdigit() else text

@@ -7,6 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import duckdb
 import numpy as np
 import pandas as pd
 import statsmodels.api as sm
@@ -19,7 +20,7 @@ from tests.support import fremtpl
 from tests.support.cluster import create_environment
 
 TUTORIAL = Path(__file__).parents[3] / "docs" / "tutorial.md"
-_, DEVELOPMENT, PRICING = re.split(r"^## Part .*", TUTORIAL.read_text(), flags=re.M)
+_, DEVELOPMENT, TARIFF, PRICING = re.split(r"^## Part .*", TUTORIAL.read_text(), flags=re.M)
 
 
 def run_code_blocks(text, language, command, directory):
@@ -48,7 +49,8 @@ def generate_policies(row_count=100_000):
     """Return rows with the columns of freMTPL2freq, whose licence keeps it out of here."""
     generator = np.random.default_rng(0)
     ranges = {"VehPower": (4, 16), "VehAge": (0, 25), "DrivAge": (18, 90), "BonusMalus": (50, 180)}
-    labels = {"Area": "ABCDEF", "VehBrand": "ABCD", "VehGas": "DR", "Region": "ABCDEFGH"}
+    labels = {"Area": "ABCDEF", "VehBrand": "ABCD", "VehGas": "DR"}
+    labels["Region"] = re.findall(r"\bR\d\d\b", TARIFF)
     frame = pd.DataFrame(
         {name: generator.integers(*limits, row_count) for name, limits in ranges.items()}
         | {name: generator.choice(list(text), row_count) for name, text in labels.items()}
@@ -59,12 +61,12 @@ def generate_policies(row_count=100_000):
     return frame.assign(ClaimNb=generator.poisson(0.05 * frame.Exposure * np.exp(effect)))
 
 
-def test_development_of_a_frequency_model(tmp_path):
+def test_development_of_a_frequency_model_and_its_tariff(tmp_path):
     if fremtpl.DATA_PATH.exists():
         shutil.copy(fremtpl.DATA_PATH, tmp_path)
     else:
         generate_policies().to_parquet(tmp_path / fremtpl.DATA_PATH.name)
-    output = run_commands(DEVELOPMENT, tmp_path)
+    output = run_commands(DEVELOPMENT + TARIFF, tmp_path)
     plain, splines = (Fit.load(tmp_path / f"{name}.json").result for name in ("plain", "splines"))
     assert splines.holdout.deviance < plain.holdout.deviance
     assert splines.model.alpha > 0 and len(splines.cross_validation.path) == 20
@@ -73,6 +75,30 @@ def test_development_of_a_frequency_model(tmp_path):
     assert "Penalty path" in (tmp_path / "splines.html").read_text()
     if fremtpl.DATA_PATH.exists():
         assert all(f"{fit.holdout.deviance:,.0f}" in DEVELOPMENT for fit in (plain, splines))
+    check_tariff(tmp_path)
+
+
+def check_tariff(directory):
+    """Compare the exported query with `predict` and with the cap, on the holdout."""
+    rows = pd.read_parquet(directory / fremtpl.DATA_PATH.name)
+    policies = rows[compute_hashes(rows.IDpol.to_numpy(np.uint64), 0) % 5 == 0]
+    fits = [Fit.load(directory / f"{name}.json") for name in ("plain", "tariff", "capped")]
+    current, tariff, capped = (fit.predict(policies).to_numpy() for fit in fits)
+    level = np.exp(fits[2].params.item())
+    np.testing.assert_allclose(
+        capped, level * np.clip(1.086 * tariff, 0.75 * current, 1.25 * current)
+    )
+    with duckdb.connect() as connection:
+        connection.register("policies", policies)
+        prices = connection.sql((directory / "capped.sql").read_text()).df().set_index("IDpol")
+    assert len(prices) == fits[2].result.holdout.row_count
+    np.testing.assert_allclose(prices.prediction[policies.IDpol], capped, rtol=1e-10)
+    assert (directory / "tariff.xlsx").stat().st_size and "Double lift" in (
+        directory / "impact.html"
+    ).read_text()
+    if fremtpl.DATA_PATH.exists():
+        figures = [f"{fit.result.holdout.deviance:,.0f}" for fit in fits[1:]] + [f"{level:.3f}"]
+        assert all(figure in TARIFF for figure in figures), figures
 
 
 def test_severity_and_pure_premium(tmp_path):

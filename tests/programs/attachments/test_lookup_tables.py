@@ -10,8 +10,10 @@ import pytest
 
 import fewround
 from fewround import Fit
+from fewround.client.attachments import attach_tables
 from fewround.errors import RefusalError
 from fewround.protocol.attachments import find_attachment
+from fewround.tabular import lookup_files
 from tests.support.zoned_policies import (
     ZONE_TERMS,
     ZONED_FORMULA,
@@ -119,6 +121,7 @@ def test_default_does_not_hide_lost_leading_zeros():
         ("k,z\n1,a\n2,b\n1,a\n", "", "repeats the key 1"),
         ("k,z\n1,a\n01,b\n", "", "the keys '1' and '01' are one value"),
         ("k,z\n1,a\n2A,b\n", "", "unlike the key '2A'"),
+        ("k,z\n1.200,a\n7,b\n", "", "unlike the key '1.200'.* `number` and `decimal`"),
         ("k,z\n1,a\n,b\n", "", "row 2 below the header has no key"),
         ("k,z\n1,a\n2,\n", "", "has no value for the key 2"),
         ("k,z\n1,1.5\n2,1.2\n3,tbd\n", "", r"'tbd' in row 4 .* pass text 'z'.* under \[tables\]"),
@@ -135,6 +138,28 @@ def test_invalid_table_is_refused(tmp_path, text, call, message):
     path = write_file(tmp_path / "zones.csv", text)
     with pytest.raises(RefusalError, match=message):
         fit_zones(path, NUMBERED, f"claims ~ {call or 'lookup(postcode, zones.z)'}", terms=None)
+
+
+@pytest.mark.parametrize("notation", ["{:,}", "{}.0"])
+def test_default_does_not_hide_a_formatted_key(tmp_path, notation):
+    zones = ZONES.assign(postcode=ZONES.postcode.astype(int).map(notation.format))
+    zones.to_csv(path := tmp_path / "zones.csv", index=False)
+    rows = NUMBERED.astype({"postcode": str})
+    with pytest.raises(RefusalError, match=r"differs from the key .* the format of a number"):
+        fit_zones(path, rows, "claims ~ lookup(postcode, zones.zone, default='A')", terms=None)
+    assert_same_estimates(fit_zones({"file": path, "number": "postcode"}, rows), POOLED)
+
+
+def test_converted_file_is_found_by_its_content_and_options(tmp_path, monkeypatch):
+    def attach_file(text, **options):
+        source = {"file": write_file(tmp_path / "zones.csv", text), **options}
+        return attach_tables({"tables": {"zones": source}})["tables"]["zones"]
+
+    first = attach_file("k,z\n1,1\n2,2\n")
+    assert attach_file("k,z\n2,2\n1,1\n") == first
+    assert first not in (attach_file("k,z\n1,1\n2,3\n"), attach_file("k,z\n1,1\n2,2\n", text="z"))
+    monkeypatch.delattr(lookup_files, "pack_table")
+    assert attach_file("k,z\n1,1\n2,2\n") == first
 
 
 def test_table_past_the_limit_is_refused(tmp_path):

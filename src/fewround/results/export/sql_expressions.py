@@ -8,7 +8,7 @@ from typing import Any
 
 from fewround.columns.operations import MICROSECONDS_PER_DAY, get_values
 from fewround.expressions.interpreter import evaluate_expression
-from fewround.expressions.lookups import list_lookup_pairs, spell_plainly
+from fewround.expressions.lookups import list_lookup_pairs, list_key_spellings
 from fewround.expressions.nodes import Expression, list_columns, reads_attachment
 from fewround.expressions.orders import ORDER_DECLARATIONS
 from fewround.expressions.splines import get_pieces
@@ -219,11 +219,11 @@ def _look_up_value(query: Query, key: Value, node: Expression) -> Value:
 
 
 def _test_plain_spelling(query: Query, key: Value, keys: Sequence[str]) -> str:
-    """Return whether `key` differs from one of `keys` only in leading zeros or outer spaces."""
+    """Return whether `key` differs from one of `keys` only as `list_key_spellings` allows."""
     spaces = format_text(" \t\r\n\xa0")
     text = query.bind_value(f"ltrim(rtrim({key.sql}, {spaces}), {spaces})", "trimmed")
     number = (f"{text} ~ '^[0-9]+$'", f"COALESCE(NULLIF(ltrim({text}, '0'), ''), '0')")
-    flags: dict[Label, str] = dict.fromkeys(map(spell_plainly, keys), "TRUE")
+    flags: dict[Label, str] = {text: "TRUE" for item in keys for text in list_key_spellings(item)}
     return map_labels(query, Value("text", format_case([number], text)), flags, "BOOLEAN", "is_key")
 
 
