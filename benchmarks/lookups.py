@@ -34,7 +34,9 @@ def create_tables(key_count):
     """Return the table of each dataset that has postcodes."""
     generator = np.random.default_rng(0)
     numbers = pa.array(generator.permutation(3 * key_count)[:key_count].astype(np.int32))
-    zones = pa.array([f"zone {index:02d}" for index in generator.integers(0, ZONE_COUNT, key_count)])
+    zones = pa.array(
+        [f"zone {index:02d}" for index in generator.integers(0, ZONE_COUNT, key_count)]
+    )
     texts = pc.binary_join_element_wise("P", numbers.cast(pa.string()), "")
     keys = {"numbers": numbers, "texts": texts}
     return {name: pa.table({"postcode": item, "zone": zones}) for name, item in keys.items()}
@@ -71,7 +73,9 @@ def measure_fits(client, formula, paths, repeat_count):
     baseline = statistics.median(job for job, _ in seconds["stored"][2:])
     for name, values in seconds.items():
         jobs, calls = zip(*values[2:], strict=True)
-        print(f"{name}: job {describe_seconds(jobs)}, ratio {statistics.median(jobs) / baseline:.2f}")
+        print(
+            f"{name}: job {describe_seconds(jobs)}, ratio {statistics.median(jobs) / baseline:.2f}"
+        )
         print(f"  with the client: {describe_seconds(calls)}; first call {values[0][1]:.2f} s")
         print(f"  {describe_exchanges(fits[name].document)}")
 

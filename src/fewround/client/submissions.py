@@ -269,7 +269,7 @@ def encode_model(model: Document) -> Document:
 
 
 def _encode_component(fit: Any) -> Any:
-    """Return a job id, a digest or a document as it is."""
+    """Return anything but a fit or its file as it is."""
     if isinstance(fit, os.PathLike) or (isinstance(fit, str) and is_file_name(fit)):
         from fewround.client.fit import Fit
 
@@ -277,7 +277,7 @@ def _encode_component(fit: Any) -> Any:
             fit = Fit.load(fit)
         except OSError as error:
             raise ClientError("invalid_request", f"cannot read {fit}: {error.strerror}") from None
-    return fit if isinstance(fit, Mapping) else encode_fit_reference(fit)
+    return encode_fit_reference(fit) if hasattr(fit, "job_id") else fit
 
 
 def omit_null_values(values: Document) -> Document:

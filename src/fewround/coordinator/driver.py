@@ -33,6 +33,7 @@ from fewround.coordinator.errors import ApiError, JobFailedError
 from fewround.datasets.table_copies import TableCopies
 from fewround.errors import Reason, RefusalError
 from fewround.protocol.api import CommitRequest
+from fewround.protocol.attachments import Attachment, find_attachment, list_digests
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.messages import (
     CoordinatorMessage,
@@ -77,6 +78,8 @@ class Driver:
         self._scans: dict[str, asyncio.Future[dict[str, Inventory]]] = {}  # by request id
         # The latest, by dataset and registered model.
         self._preparations: dict[tuple[str, str | None], PreparationRequest] = {}
+        # Of each dataset's latest, for workers that connect later. A model's record keeps its own.
+        self._attachments: dict[str, list[Attachment | None]] = {}
 
     def handle_event(self, event: Event) -> None:
         for instruction in self.core.handle_event(event):
@@ -143,6 +146,9 @@ class Driver:
     def request_preparation(self, message: PreparationRequest) -> None:
         """Send `message` to every worker, also to one that is paused or that connects later."""
         self._preparations[message.dataset, message.model] = message
+        if message.model is None:
+            digests = {digest for request in message.requests for digest in list_digests(request)}
+            self._attachments[message.dataset] = list(map(find_attachment, digests))
         if (names := message.model_names) is not None:
             self._preparations = {
                 key: replace(other, model_names=names)

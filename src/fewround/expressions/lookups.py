@@ -209,7 +209,8 @@ def _describe_missing_keys(node: Expression, index: _Index, column: Column) -> s
         if (key := index.find_similar_key(str(label))) is not None:
             return (
                 f"{label!r} differs from the key {key!r} of the table {node.constants[1]} only in"
-                " leading zeros, spaces or the format of a number; spell the key as the rows do, or add it"
+                " leading zeros, spaces or the format of a number; spell the key as the rows do,"
+                " or add it"
             )
     names = abbreviate_names(map(repr, sorted(labels, key=str)), 3)
     return f"the table {node.constants[1]} has no key {names}; add it, or pass default="

@@ -17,6 +17,7 @@ from fewround.protocol.results import Result
 
 # The code of a refusal with several kinds of error is the first of these that occurs.
 _CODE_ORDER: tuple[ReasonCode, ...] = ("invalid_model", "limit_exceeded", "null_value")
+_MAXIMUM_LINE_COUNT = 100
 
 
 def resume_program(
@@ -72,6 +73,10 @@ def describe_data_errors(errors: Sequence[DataError], snapshot: Snapshot) -> Ref
         _describe_problem(problem, list(columns[problem]), counts)
         for problem, counts in row_counts.items()
     ]
+    if len(lines) > _MAXIMUM_LINE_COUNT:  # such as other unknown keys in each file
+        lines[_MAXIMUM_LINE_COUNT:] = [
+            f"There are {len(lines) - _MAXIMUM_LINE_COUNT:,} more problems."
+        ]
     codes = [error.code for error in errors]
     code = next((code for code in _CODE_ORDER if code in codes), codes[0])
     terms = [error.column for error in errors if error.column]

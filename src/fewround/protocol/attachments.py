@@ -12,7 +12,6 @@ from typing import Any
 from weakref import WeakValueDictionary
 
 import msgspec
-import zstandard
 
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_ATTACHMENT_BYTES, MAXIMUM_UNPACKED_ATTACHMENT_BYTES
@@ -74,6 +73,8 @@ def find_attachment(digest: str) -> Attachment | None:
 
 def pack_attachment(value: Any, subject: str) -> Attachment:
     """Return `value` as an attachment. `subject`, such as "The table 'zones'", begins a refusal."""
+    import zstandard  # most commands need none
+
     text = msgspec.json.encode(value)
     if len(text) <= MAXIMUM_UNPACKED_ATTACHMENT_BYTES:
         content = bytes(memoryview(zstandard.compress(text)))  # the copy has no spare capacity
@@ -88,6 +89,8 @@ def pack_attachment(value: Any, subject: str) -> Attachment:
 
 def unpack_attachment(digest: str) -> bytes:
     """Return the JSON text, or raise `ValueError` if it is missing or damaged."""
+    import zstandard
+
     if (attachment := find_attachment(digest)) is None:
         raise ValueError(f"`attachments` lacks {digest[:100]}")
     try:

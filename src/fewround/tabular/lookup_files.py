@@ -56,6 +56,8 @@ def pack_table(name: str, source: Any) -> Attachment:
 
 def _convert_frame(frame: Any) -> pa.Table:
     """A named index of pandas becomes the first column."""
+    if isinstance(frame, Mapping) and any(isinstance(x, str | int | float) for x in frame.values()):
+        raise ValueError('a dictionary has columns, as in {"key": [1, 2], "zone": ["A", "B"]}.')
     if any(getattr(getattr(frame, "index", None), "names", ())):
         frame = frame.reset_index()
     return (

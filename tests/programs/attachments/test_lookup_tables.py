@@ -119,7 +119,7 @@ def test_default_does_not_hide_lost_leading_zeros():
     ("text", "call", "message"),
     [
         ("k,z\n1,a\n2,b\n1,a\n", "", "repeats the key 1"),
-        ("k,z\n1,a\n01,b\n", "", "the keys '1' and '01' are one value"),
+        ("k,z\n1,a\n01,b\n", "", "the keys '01' and '1' are one value"),
         ("k,z\n1,a\n2A,b\n", "", "unlike the key '2A'"),
         ("k,z\n1.200,a\n7,b\n", "", "unlike the key '1.200'.* `number` and `decimal`"),
         ("k,z\n1,a\n,b\n", "", "row 2 below the header has no key"),
@@ -151,8 +151,8 @@ def test_default_does_not_hide_a_formatted_key(tmp_path, notation):
 
 
 def test_converted_file_is_found_by_its_content_and_options(tmp_path, monkeypatch):
-    def attach_file(text, **options):
-        source = {"file": write_file(tmp_path / "zones.csv", text), **options}
+    def attach_file(content, **options):
+        source = {"file": write_file(tmp_path / "zones.csv", content), **options}
         return attach_tables({"tables": {"zones": source}})["tables"]["zones"]
 
     first = attach_file("k,z\n1,1\n2,2\n")
@@ -214,6 +214,17 @@ def test_impact_of_another_table_with_the_same_name(fit):
     assert impact["baseline_deviance"] == pytest.approx(POOLED.deviance, rel=1e-5)
     assert second.result.deviance == pytest.approx(pooled.deviance, rel=1e-5)
     assert "table zones" in str(fit.compare(second))
+
+
+def test_two_way_table_has_the_first_fits_table_if_the_baseline_has_its_term(fit):
+    term = "C(lookup(postcode, zones.zone))"
+    other = fit_zones(
+        ZONES.assign(zone=np.roll(ZONES.zone, 1)), POLICIES, f"claims ~ {term}", terms=None
+    )
+    table = fewround.evaluate(fit, POLICIES, baseline=other, by=f"cover:{term}").segments[
+        f"cover:{term}"
+    ]
+    np.testing.assert_allclose(table.actual, JOINED.groupby(["cover", "zone"]).claims.sum())
 
 
 def test_rating_tables_list_fixed_relativities_and_draw_no_curve_over_keys():

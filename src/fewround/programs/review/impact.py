@@ -196,7 +196,8 @@ def _rename_factor(text: str, design: Design) -> str:
     """Return an equivalent of `text` that is not the name of another factor, as of a named term."""
     expression = parse_factor(text, design.specification).expression
     is_taken = any(item.name == text and item.expression != expression for item in design.factors)
-    return f"I({text})" if is_taken else text
+    function = "" if text.replace(" ", "").startswith("C(") else "I"
+    return f"{function}({text})" if is_taken else text
 
 
 def _choose_pair_axes(
