@@ -4,10 +4,8 @@ A model carries each one once. Designs and requests have only its digest, by whi
 it for as long as any `Attachment` of that content exists there. See journal/attachments.md.
 """
 
-import hashlib
 import re
-import threading
-from dataclasses import dataclass
+from _thread import allocate_lock  # every command imports this module, and few need `threading`
 from typing import Any
 from weakref import WeakValueDictionary
 
@@ -20,13 +18,12 @@ _PREFIX = "attachment:"
 _DIGEST = re.compile(f"{_PREFIX}[0-9a-f]{{64}}".encode())
 
 
-@dataclass(eq=False)
-class _SharedContent:
+class _SharedContent(msgspec.Struct, weakref=True):
     content: bytes
 
 
 _contents = WeakValueDictionary[str, _SharedContent]()  # by digest
-_lock = threading.Lock()
+_lock = allocate_lock()
 
 
 class Attachment(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
@@ -49,6 +46,8 @@ class Attachment(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=T
 
 
 def _compute_digest(content: bytes) -> str:
+    import hashlib
+
     return _PREFIX + hashlib.sha256(content).hexdigest()
 
 
@@ -73,7 +72,7 @@ def find_attachment(digest: str) -> Attachment | None:
 
 def pack_attachment(value: Any, subject: str) -> Attachment:
     """Return `value` as an attachment. `subject`, such as "The table 'zones'", begins a refusal."""
-    import zstandard  # most commands need none
+    import zstandard
 
     text = msgspec.json.encode(value)
     if len(text) <= MAXIMUM_UNPACKED_ATTACHMENT_BYTES:

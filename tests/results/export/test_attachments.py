@@ -44,7 +44,7 @@ def test_workbook_has_the_lookup_table():
     sheets = read_workbook(content := fit.render_workbook())
     assert sheets["4 zones zone"] == [
         ["postcode", "zone"],
-        *ZONES[["postcode", "zone"]].values.tolist(),
+        *ZONES.sort_values("postcode")[["postcode", "zone"]].values.tolist(),
     ]
     inputs = FRAME.assign(zone=FRAME.postcode.map(dict(sheets["4 zones zone"])))
     assert len(sheets) == 5
