@@ -49,6 +49,21 @@ The Iceberg delete files of the tests are written from the specification: none f
 The rest still takes time for every file: the listing, the merge of the needed sources, and a table's full list. The check for a forgotten commit listed those
 files in 0.6 s before each fit, against 0.2 s for the fit. A table's check is one or two requests.
 
+### Concurrent checks
+
+With MinIO paused, a fit was refused after 74 s. One listing fails after three attempts of 8 s, and the three listers started 10 s apart, which explains 45 s. The client
+repeats its request after 30 s, and a worker lists a dataset for one request at a time, so the repetition queued behind the first request.
+
+Checks now share a listing that began after their arrival, and a failure that ended after it. Both further listers start after 10 s.
+
+| Case, on three cores | Before | After |
+|---|---|---|
+| One fit while MinIO is paused, one run | 74 s | 34 s, also for eight at once |
+| Eight fits at once on 20,000 files of a file system, two runs | 2.3 and 2.5 s | 1.1 and 1.2 s |
+
+A single check is unchanged: about 0.1 s for those files, and 1.1 s in MinIO. In a listing of 5,000 objects, about half of the time is the CPU time of botocore and
+the worker. A parser of our own could save at most that half, and was not written.
+
 ## Found on the way
 
 - A damaged copy of a new object would have become a block with a wrong id, and a damaged copy of a Delta log a wrong list of files. Both are now compared with the hash of the download.
@@ -73,6 +88,6 @@ An independent reviewer (a model) read the code against the S3, Delta and Iceber
 | The partition values `1` and `01` of a table were `ambiguous_partitions`, as an independent tester (a model) found | A refusal of values that the table states | A shared table's directory names are not checked |
 
 It found no fault in the sequence numbers and partitions of position deletes, the offsets and checksums of vectors (also from a checkpoint alone), escaped paths,
-promoted types, or the other defaults. One case remains. With `auth.type: oauth2`, pyiceberg requests the token outside the catalog's session, so the worker's configured
-token server can redirect that request or leave it unanswered. A manifest list that is truncated exactly after an Avro block read as a shorter one, so it must now have
+promoted types, or the other defaults. With `auth.type: oauth2`, pyiceberg requested the token outside the catalog's session, without a timeout
+and with redirects, so the worker now registers its own manager under that name. A manifest list that is truncated exactly after an Avro block read as a shorter one, so it must now have
 at least the files that the snapshot's summary counts. Without those optional totals, nothing shows the truncation.

@@ -83,7 +83,7 @@ EXPECTED_ROLES = {
     "POST /v1/jobs/{job_id}/cancel": "submit",
     "DELETE /v1/jobs/{job_id}": "administer",
     "POST /v1/jobs/{job_id}/accept": "administer",
-    "POST /v1/models": "administer",
+    "POST /v1/models": "commit",
     "PATCH /v1/models/{name}": "administer",
     "DELETE /v1/models/{name}": "administer",
     "POST /v1/models/{name}/results": "administer",

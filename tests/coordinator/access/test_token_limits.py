@@ -2,33 +2,38 @@
 
 import json
 import re
+import subprocess
+import sys
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
-from fewround import ClientError
+from fewround import ClientError, Fit
 from fewround.client.errors import RunError
+from fewround.cluster.formats import format_toml
 from fewround.configuration import NamedToken
 from fewround.coordinator.http.route_table import JOB_PARAMETERS
 from fewround.coordinator.server import create_routes
 from fewround.protocol.job_kinds import JOB_KINDS
 from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
 from tests.coordinator.processes import get_worker_states, send_request
-from tests.support.cluster import wait_until
+from tests.support.cluster import create_environment, wait_until
 from tests.support.named_tokens import (
     create_client,
     run_cluster_with_tokens,
     run_named_command,
 )
-from tests.support.runs import FORMULA, Portfolio, assert_is_pooled_fit, create_rows
+from tests.support.runs import FORMULA, ROW_COUNT, Portfolio, assert_is_pooled_fit, create_rows
 
 TOKENS = [
     NamedToken("owner", "administer", "token-of-owner", datasets=("motor", "absent")),
-    NamedToken("scheduler", "commit", "token-of-scheduler", ("nights",), max_priority=20),
+    NamedToken("scheduler", "commit", "token-of-scheduler", ("nights", "script"), max_priority=20),
     NamedToken("student", "submit", "token-of-student", max_priority=-5),
 ]
 ROUTES = [route for route in create_routes() if route.required_role]
+SCRIPT_PATH = Path(__file__).parents[3] / "deploy/nightly.sh"
 MODEL = {"formula": FORMULA, "exposure": "exposure"}
 # Their paths name no dataset, model, job or run. A limited token gets 403 on any other such route.
 LIST_ROUTES = {"/v1/jobs", "/v1/datasets", "/v1/models", "/v1/status", "/v1/dashboard"}
@@ -157,7 +162,11 @@ def test_no_field_of_a_submission_reaches_another_dataset(world, kind):
 def test_no_field_of_a_model_or_a_run_reaches_another_dataset(world):
     model, run = {"name": "new", "dataset": "motor", "model": MODEL}, {"snapshot": "latest"}
     designs = [{"design_from": fit} for fit in (world.other.job_id, world.saved_fit)]
+    components = {"models": {"first": world.other.job_id}}
+    designs.append({"model": MODEL | components})
     for method, path, body in [
+        ("POST", "/v1/jobs", {"dataset": "motor", "model": MODEL | components}),
+        ("PATCH", "/v1/models/motor.a", {"model_options": components}),
         *(("POST", "/v1/models", model | change) for change in [{"dataset": "secret"}, *designs]),
         *(("PATCH", "/v1/models/motor.a", change) for change in designs),
         ("POST", "/v1/runs", run | {"dataset": "secret"}),
@@ -225,9 +234,26 @@ def test_the_role_commit_runs_nights_and_publishes_no_held_result(world):
         lambda: scheduler.accept_job(held["job_id"]),
         lambda: scheduler.run_models("nights", delivery=path, accept_job=held["job_id"]),
         lambda: scheduler.update_model("nights.a", max_rate_change=None),
+        lambda: scheduler.create_model("nights.a", "nights", FORMULA, replace=True),
+        lambda: scheduler.create_model("nights.b", "nights", FORMULA),
     ):
         with pytest.raises(ClientError, match="needs the role 'administer'"):
             publish()
     with pytest.raises(RunError):  # an administrator's repetition has the same job
         cluster.client.run_models("nights", delivery=path)
     assert scheduler.get_model("nights.a")["latest"]["job_id"] == held["job_id"]
+
+
+def test_the_role_commit_runs_the_nightly_script_of_a_registered_model(world, tmp_path):
+    cluster, directory = world.cluster, world.cluster.data_root / "w0/script"
+    directory.mkdir()
+    cluster.client.create_dataset("script", 1)
+    (tmp_path / "model.toml").write_bytes(format_toml(MODEL))
+    for night, name in enumerate(["cluster", "scheduler", "scheduler"], 1):
+        create_rows(night).to_parquet(directory / f"{night}.parquet")
+        command = [SCRIPT_PATH, "script", tmp_path / "model.toml", tmp_path / "fits", str(night)]
+        environment = create_environment(cluster.state_directory / f"{name}.json")
+        environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
+        command += ["--expect-rows", str(night * ROW_COUNT)]
+        subprocess.run(command, env=environment | {"MAX_RATE_CHANGE": "0.2"}, check=True)
+    assert Fit.load(tmp_path / "fits/3.json").result.manifest.submitter == "scheduler"

@@ -32,9 +32,10 @@ def create_model_routes() -> list[Route]:
             "POST",
             "/v1/models",
             _create_model,
-            "Register a model",
+            "Register a model. A new or changed one needs the role administer",
             ModelDescription,
             body=ModelCreation,
+            role="commit",
             max_body_bytes=MAXIMUM_FIT_REQUEST_BYTES,
         ),
         Route(

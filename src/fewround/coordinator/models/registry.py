@@ -62,13 +62,14 @@ class ModelRegistry:
         return ModelDescription(**fields, published=published, latest=next(reversed(history), None))
 
     async def create_model(self, creation: ModelCreation, submitter: Submitter) -> None:
-        """Register a model. A repetition changes nothing."""
+        """Register a model. A repetition changes nothing, so the role "commit" may send it."""
         catalog.get_dataset(self._repository, creation.dataset)
         settings = {key: getattr(creation, key) for key in _SETTING_NAMES}
         async with self.lock:
             if existing := records.find_model(self._repository, creation.name):
                 await self._replace_model(existing, creation, settings, submitter)
                 return
+            submitter.check_role("administer", "Registering a model")
             if len(records.list_models(self._repository, creation.dataset)) >= MAXIMUM_MODEL_COUNT:
                 message = f"Dataset {creation.dataset!r} has {MAXIMUM_MODEL_COUNT} models, which is"
                 raise ApiError("conflict", f"{message} the limit. Delete one.")
@@ -256,6 +257,7 @@ class ModelRegistry:
         self, existing: ModelRecord, model: ModelRecord, submitter: Submitter
     ) -> None:
         if model != existing:
+            submitter.check_role("administer", "Changing a model")
             fields = {"model": model.name, "version": model.version}
             with audit_write("model_updated", submitter=submitter.name, **fields):
                 await records.save_model(self._repository, model)
