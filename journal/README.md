@@ -86,6 +86,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Impact analysis](impact-analysis.md) | Current |
 | [Attachments: tables, graphs and fits by digest](attachments.md) | Current |
 | [One query for two databases, and a workbook with a bound](export.md) | Current |
+| [The commit protocol of scoring in place](scoring-in-place.md) | Current |
 | [The average level of a factor with credibility](average-level.md) | Current |
 | [Declared roles of a pure premium](declared-premium-roles.md) | Current |
 | [Which frame a result is of](frame-identity.md) | Current |

@@ -110,6 +110,7 @@ class WorkerConfiguration(Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     allowed_locations: list[str] = []  # the URIs below which it may read shared storage
     # Of its copies of files in shared storage. None selects half of the free space.
     shared_copy_bytes: Annotated[int, Meta(ge=0)] | None = None
+    output_directory: str | None = None  # of scoring jobs; None refuses them
     health_address: str | None = None  # HOST:PORT of /healthz and /readyz
 
     def __post_init__(self) -> None:

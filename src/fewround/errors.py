@@ -22,6 +22,7 @@ ReasonCode = Literal[
     "limit_exceeded",
     "commit_refused",
     "invalid_configuration",
+    "output_exists",
 ]
 
 RETRYABLE_CODES = frozenset(

@@ -33,7 +33,7 @@ COMMANDS = {
     "report": ("report_commands", "Write the HTML page of a fit, a refusal or a comparison."),
     "tables": ("report_commands", "Write a fit's rating tables as CSV."),
     "export": ("export_command", "Write a fit as an SQL query or as a workbook."),
-    "predict": ("predict_command", "Score a local Parquet or CSV file."),
+    "predict": ("predict_command", "Score a local Parquet or CSV file, or a dataset in place."),
     "dataset create": ("dataset_commands", "Declare a dataset."),
     "dataset commit": ("dataset_commands", "Make the next snapshot from the workers' files."),
     "dataset show": ("dataset_commands", "Print a dataset's snapshot and missing files."),

@@ -67,6 +67,13 @@ def run_worker(arguments: Namespace) -> int:
     if not Path(configuration.data_directory).is_dir():  # a volume may be mounted later
         print_notice(f"data_directory {configuration.data_directory} does not exist yet")
     from fewround.worker import service
+    from fewround.worker.output_directory import find_overlap
+
+    output_directory = configuration.output_directory
+    if output_directory is not None and (
+        problem := find_overlap(output_directory, configuration.data_directory)
+    ):
+        raise ClientError("invalid_configuration", f"{arguments.config}: {problem}.")
 
     service.run_worker(configuration, create_token_file(arguments.config, configuration, ["token"]))
     return 0

@@ -1,4 +1,4 @@
-"""`fewround predict`: score a local file with a saved fit."""
+"""`fewround predict`: score a local file with a saved fit, or a dataset in place."""
 
 import itertools
 from argparse import ArgumentParser, Namespace
@@ -16,6 +16,11 @@ from fewround.cli.commit_arguments import add_column_type_option, collect_assign
 from fewround.cli.csv_arguments import add_csv_arguments, create_csv_format, describe_blank_rows
 from fewround.cli.output import check_output_path, print_document
 from fewround.cli.result_arguments import add_result_arguments, load_verified_fit
+from fewround.cli.scoring_arguments import (
+    add_scoring_arguments,
+    reject_scoring_options,
+    score_in_place,
+)
 from fewround.errors import RefusalError
 from fewround.files import stream_atomically
 from fewround.results.csv_output import format_csv
@@ -34,11 +39,11 @@ BATCH_ROW_COUNT = 2**18
 
 def add_predict_arguments(parser: ArgumentParser) -> None:
     add_result_arguments(parser)
-    parser.add_argument("input", help="a Parquet or CSV file with the model's columns")
+    # With nargs="?", argparse would not accept the input after an option.
+    parser.add_argument("input", help="a Parquet or CSV file to score here").required = False
     parser.add_argument(
         "--output",
         metavar="FILE",
-        required=True,
         help="the input with the predictions: CSV if the name ends in .csv, otherwise Parquet",
     )
     parser.add_argument(
@@ -46,9 +51,15 @@ def add_predict_arguments(parser: ArgumentParser) -> None:
     )
     add_column_type_option(parser)
     add_csv_arguments(parser)
+    add_scoring_arguments(parser)
 
 
 def run_predict(arguments: Namespace) -> int:
+    if arguments.output_dataset is not None:
+        return score_in_place(arguments, _list_file_options(arguments))
+    reject_scoring_options(arguments)
+    if None in (arguments.input, arguments.output):
+        raise UsageError("pass INPUT and --output FILE, or --output-dataset NAME for a dataset.")
     check_output_path(arguments.output)
     column_types = collect_assignments("--column-type", arguments.column_type)
     scorer = Scorer(load_verified_fit(arguments.fit, arguments), column_types)
@@ -89,6 +100,14 @@ def run_predict(arguments: Namespace) -> int:
     blank_row_count = source.file.blank_row_count if source else 0
     print_summary(arguments, sum(row_counts), blank_row_count, scorer)
     return 0
+
+
+def _list_file_options(arguments: Namespace) -> list[str]:
+    """Return those of the given arguments that apply only to a local file."""
+    add_csv_arguments(parser := ArgumentParser())
+    defaults: dict[str, object] = vars(parser.parse_args([])) | {"output": None, "column_type": []}
+    names = [name for name, default in defaults.items() if getattr(arguments, name) != default]
+    return [f"--{name.replace('_', '-')}" for name in names] + ["INPUT"] * bool(arguments.input)
 
 
 def print_summary(

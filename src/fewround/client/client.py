@@ -21,6 +21,7 @@ from fewround.client.submissions import (
     create_evaluation,
     create_fit_submission,
     create_recomputation,
+    create_scoring,
     create_term_tests,
     encode_fit_reference,
     is_file_name,
@@ -193,6 +194,42 @@ class Client(DatasetMethods, HistoryMethods, ModelMethods, PlacementMethods):
         """Test dropping each term of `fit`, or adding each of `add` or all `interactions`."""
         request = create_term_tests(self._load_result(fit), add, snapshot, interactions)
         return TermTests(self.run(request))
+
+    def predict(
+        self,
+        fit: Fit | str,
+        *,
+        output_dataset: str,
+        dataset: str | None = None,
+        snapshot: str | None = None,
+        where: str | None = None,
+        keep: str | Iterable[str] = (),
+        column: str = "prediction",
+        overwrite: bool = False,
+        priority: int | None = None,
+        idempotency_key: str | None = None,
+        delay_timeout: float | None = None,
+    ) -> Document:
+        """Have each worker write its rows' predictions to `output_dataset` in its output directory.
+
+        `dataset` defaults to that of `fit`, and `keep` to all columns. The result lists the files.
+        """
+        from fewround.client.documents import require_verified_fit
+
+        request = create_scoring(
+            require_verified_fit(self._load_result(fit)),
+            output_dataset,
+            dataset,
+            keep,
+            snapshot=snapshot,
+            where=where,
+            column=column,
+            overwrite=overwrite,
+            priority=priority,
+            idempotency_key=idempotency_key,
+            delay_timeout=delay_timeout,
+        )
+        return self.run(request, manifest="compact")
 
     def recompute(self, fit: Fit | str) -> Document:
         """Measure the drift of a fit or a job id by a dense pass, for `Fit.verify`."""

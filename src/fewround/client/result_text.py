@@ -6,9 +6,11 @@ from typing import Any
 
 from fewround.client.documents import decode_result
 from fewround.client.review_text import format_evaluation
+from fewround.client.scoring_text import format_scoring
 from fewround.client.selection_text import format_description, format_terms
 from fewround.client.summary import format_fit
 from fewround.protocol.job_kinds import JOB_KINDS
+from fewround.protocol.outputs import ScoringResult
 from fewround.protocol.results import EvaluationResult, FitResult, Result
 from fewround.protocol.selection_results import DescriptionResult, TermsResult
 
@@ -17,6 +19,7 @@ _FORMATTERS: dict[type[Result], Callable[[Any], str]] = {
     EvaluationResult: format_evaluation,
     DescriptionResult: format_description,
     TermsResult: format_terms,
+    ScoringResult: format_scoring,
 }
 
 

@@ -185,6 +185,23 @@ def create_term_tests(
     }
 
 
+def create_scoring(
+    fit: FitResult,
+    output_dataset: str,
+    dataset: str | None = None,
+    keep: str | Iterable[str] = (),
+    **options: Any,
+) -> Document:
+    return {
+        "kind": "predict",
+        "fit": encode_fit_reference(fit),
+        "dataset": fit.manifest.dataset if dataset is None else dataset,
+        "output_dataset": output_dataset,
+        "keep": list_strings(keep),
+        **omit_null_values(options),
+    }
+
+
 def create_recomputation(fit: FitResult) -> Document:
     import msgspec
 

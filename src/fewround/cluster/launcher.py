@@ -57,6 +57,7 @@ def launch_workers(cluster: LocalCluster, nodes: list[LocalNode]) -> None:
             token=cluster.topology.worker_token,
             data_directory=str(Path(cluster.topology.data_root) / node.name),
             state_directory=str(node.state_directory),
+            output_directory=str(cluster.root / "output" / node.name),
             sketch_key_file=str(key_path),
             cache_bytes=max(cache_share - PROCESS_BYTES, cache_share // 4),
             thread_count=thread_count,

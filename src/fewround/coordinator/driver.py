@@ -72,7 +72,7 @@ class Driver:
         self.core = Core(epoch, locations)
         self.byte_counts: Counter[str] = Counter()  # by open job
         self.shared: SharedStorage | None = None
-        self._send_message = send_message
+        self.send_message = send_message
         self._is_aborted = False
         self._replies: dict[str, asyncio.Queue[Any]] = {}  # by job id
         self._scans: dict[str, asyncio.Future[dict[str, Inventory]]] = {}  # by request id
@@ -87,7 +87,7 @@ class Driver:
                 case Send(worker, message, packed_ranges):
                     if packed_ranges:
                         message = replace(message, ranges=(), packed_ranges=packed_ranges)
-                    byte_count = self._send_message(worker, message)
+                    byte_count = self.send_message(worker, message)
                     self._count_bytes(message, byte_count)
                 case ReportInventories(request_id):
                     self._scans.pop(request_id).set_result(instruction.inventories)
@@ -95,7 +95,7 @@ class Driver:
                     self._replies[instruction.job_id].put_nowait(instruction)
         if isinstance(event, WorkerConnected):
             for preparation in self._preparations.values():
-                self._send_message(event.worker, preparation)
+                self.send_message(event.worker, preparation)
 
     def handle_message(self, event: MessageReceived, byte_count: int) -> None:
         self._count_bytes(event.message, byte_count)
@@ -156,7 +156,7 @@ class Driver:
                 if other.model is None or other.model in names
             }
         for worker in () if self._is_aborted else self.core.registry.list_workers(*Liveness):
-            self._send_message(worker, message)
+            self.send_message(worker, message)
 
     def open_job(self, job: JobOpened) -> None:
         self._replies[job.job_id] = asyncio.Queue()

@@ -46,6 +46,8 @@ from fewround.passes.review.expression_sums import ExpressionSumsRequest
 from fewround.passes.review.impact import ImpactRangeRequest, ImpactRequest
 from fewround.passes.review.score_ranges import ScoreRangeRequest
 from fewround.passes.row_hashes import HashRequest
+from fewround.passes.scoring.output_columns import NumberTraitsRequest
+from fewround.passes.scoring.scores import ScoresRequest
 from fewround.passes.wide.cross_products import CrossProductsRequest
 from fewround.passes.wide.dense_products import DenseProductsRequest
 from fewround.passes.wide.level_counts import LevelCountsRequest
@@ -78,6 +80,7 @@ AnyRequest = (
     | LikelihoodRequest
     | LoadRequest
     | MomentsRequest
+    | NumberTraitsRequest
     | PackRequest
     | PilotRequest
     | RateChangeRequest
@@ -88,6 +91,7 @@ AnyRequest = (
     | ScoreProductsRequest
     | ExpressionSumsRequest
     | ScoreRangeRequest
+    | ScoresRequest
     | SegmentLevelsRequest
     | SeparationRequest
     | ShapeRequest

@@ -14,6 +14,7 @@ from fewround.programs.review.description import describe_dataset
 from fewround.programs.review.impact import ImpactOptions, analyze_impact
 from fewround.programs.review.metrics import evaluate_fit
 from fewround.programs.review.pure_premium import PremiumOptions
+from fewround.programs.scoring import score_snapshot
 from fewround.programs.selection.term_tests import compute_term_changes
 from fewround.programs.wide.recomputation import recompute_any_fit
 from fewround.protocol.api import (
@@ -24,6 +25,7 @@ from fewround.protocol.api import (
     LimitedSubmission,
     RecomputationSubmission,
     RefitSubmission,
+    ScoringSubmission,
     TermsSubmission,
 )
 from fewround.protocol.datasets import Block
@@ -91,6 +93,8 @@ def _select_program(
             return describe_dataset(submission)
         case TermsSubmission():
             return compute_term_changes(fits["fit"], submission.add, submission.interactions)
+        case ScoringSubmission():
+            return score_snapshot(fits["fit"], submission)
         case _:
             assert_never(submission)
 

@@ -192,6 +192,15 @@ class TermsSubmission(Submission, frozen=True, kw_only=True, tag="terms"):
             raise ValueError("`interactions` chooses the added terms, so omit `add`")
 
 
+class ScoringSubmission(Submission, frozen=True, kw_only=True, tag="predict"):
+    fit: FitReference
+    output_dataset: DatasetName  # a directory in each worker's `output_directory`
+    where: str | None = None  # None selects every row; the fit's own filter does not apply
+    keep: Annotated[tuple[ColumnName, ...], Meta(max_length=1000)] = ()  # without any, all columns
+    column: ColumnName = "prediction"
+    overwrite: bool = False
+
+
 AnySubmission = (
     FitSubmission
     | RefitSubmission
@@ -199,6 +208,7 @@ AnySubmission = (
     | RecomputationSubmission
     | DescriptionSubmission
     | TermsSubmission
+    | ScoringSubmission
 )
 
 

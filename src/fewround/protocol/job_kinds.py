@@ -18,8 +18,10 @@ from fewround.protocol.api import (
     FitSubmission,
     RecomputationSubmission,
     RefitSubmission,
+    ScoringSubmission,
     TermsSubmission,
 )
+from fewround.protocol.outputs import ScoringResult
 from fewround.protocol.results import EvaluationResult, FitResult, RecomputationResult, Result
 from fewround.protocol.saved_fits import SavedFit
 from fewround.protocol.selection_results import DescriptionResult, TermsResult
@@ -67,6 +69,7 @@ JOB_KINDS = {
         JobKind(RecomputationSubmission, RecomputationResult),
         JobKind(DescriptionSubmission, DescriptionResult),
         JobKind(TermsSubmission, TermsResult, fit_fields=("fit",)),
+        JobKind(ScoringSubmission, ScoringResult, fit_fields=("fit",)),
     )
 }
 

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable, Sequence, Set
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Raw, Struct
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from fewround.protocol.attachments import find_attachment
 from fewround.protocol.codec import create_decoder
 from fewround.protocol.datasets import FileGroup, Inventory, StoreRevision, TableFiles
 from fewround.protocol.datasets import RowRange as RowRange
+from fewround.protocol.outputs import OutputFile
 from fewround.protocol.packing import PackedRanges
 from fewround.protocol.schema import DatasetName
 from fewround.protocol.shares import Failure, ItemState, Listing, ListingQuery, ShareItem
@@ -310,6 +311,29 @@ class ShareReport(_Message, frozen=True):
     states: dict[bytes, ItemState | None]  # None for a source that it has dropped
 
 
+class OutputRequest(_Message, frozen=True):
+    """A step of the commit of a scoring job's files. `OutputReply` answers."""
+
+    request_id: int
+    store_revision: StoreRevision  # a worker ignores the request of an earlier leader
+    step: Literal["prepare", "publish", "remove"]
+    name: DatasetName
+    job_id: DatasetName  # likewise a path component
+    job_ids: tuple[str, ...]  # the jobs whose directory `name` it may replace or remove
+    attempt_id: str = ""
+    workers: list[str] = []  # all that have files
+    files: list[OutputFile] = []  # those of this worker
+    overwrite: bool = False  # it may replace the directory of any job
+    is_required: bool = False  # the worker may have the directory, so it must have access to it
+
+
+class OutputReply(_Message, frozen=True):
+    request_id: int
+    outcome: Literal["done", "lost", "exists", "failed"]
+    message: str = ""  # the path of the directory if it is "done", and otherwise the cause
+    has_output: bool = False  # a job has written that directory
+
+
 CoordinatorMessage = (
     RegistrationRequest
     | HeartbeatRequest
@@ -322,6 +346,7 @@ CoordinatorMessage = (
     | ListingRequest
     | ShareUpdate
     | UploadGrant
+    | OutputRequest
     | AttachmentChunk
 )
 WorkerMessage = (
@@ -336,6 +361,7 @@ WorkerMessage = (
     | Release
     | ListingReply
     | ShareReport
+    | OutputReply
     | AttachmentRequest
 )
 

@@ -1,36 +1,28 @@
 """Predictions from a saved fit for local rows, with the workers' encoding."""
 
-from collections import Counter
 from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from fewround.blocks.partitions import Partitions, create_partition_column
 from fewround.columns.construction import convert_column
 from fewround.columns.definitions import parse_declarations
 from fewround.columns.logical_types import ISO_TIME
-from fewround.columns.operations import (
-    get_float_values,
-    get_range,
-)
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, list_columns
+from fewround.expressions.nodes import Expression
 from fewround.model.design.column_types import adapt_column_types
-from fewround.model.design.design import Design, EncodedBatch, Factor, Roles
+from fewround.model.design.design import Factor, Roles
 from fewround.model.design.periods import find_latest_period
 from fewround.model.design.saved import add_operand_ranges, load_model
 from fewround.model.design.text_labels import is_time_label
-from fewround.model.scoring import Predictor
+from fewround.model.scoring import ExtrapolationCounter, Predictor
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
 from fewround.protocol.rows import Batch, Column
 from fewround.results.input_labels import InputLabels, collect_input_labels
-
-_ROUNDING = 1e-7  # relative; a limit that was stored as float32 is still within the range
 
 
 class Scorer:
@@ -193,27 +185,3 @@ def _find_text_columns(expression: Expression, is_text: bool) -> Iterator[str]:
             is_text = False
     for argument in arguments:
         yield from _find_text_columns(argument, is_text)
-
-
-class ExtrapolationCounter:
-    """Counts the rows at which a variable of the design is outside its fitted range."""
-
-    def __init__(self, design: Design) -> None:
-        self._variables = design.variables
-        self.row_count = 0
-        self.row_counts = Counter[str]()  # by the columns that a variable reads
-
-    def add_batch(self, batch: EncodedBatch) -> None:
-        masks: dict[str, NDArray[np.bool_]] = {}
-        for variable, column in zip(self._variables, batch.variables, strict=True):
-            if variable.expression.operator == "spline":  # its argument is a variable too
-                continue
-            margin = _ROUNDING * max(abs(variable.minimum), abs(variable.maximum))
-            lower, upper = variable.minimum - margin, variable.maximum + margin
-            minimum, maximum = get_range(column)
-            if minimum < lower or maximum > upper:
-                values = get_float_values(column)
-                name = ", ".join(list_columns(variable.expression))
-                masks[name] = (values < lower) | (values > upper) | masks.get(name, False)
-        self.row_counts += {name: int(mask.sum()) for name, mask in masks.items()}
-        self.row_count += int(np.logical_or.reduce(list(masks.values())).sum())

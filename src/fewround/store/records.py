@@ -32,6 +32,7 @@ ATTEMPT_PREFIX = "attempts/"  # + "jobs/": AttemptRecord
 MODEL_PREFIX = "models/"  # + name/: ModelRecord
 MODEL_RESULT_PREFIX = "model-results/"  # + model/digest of the delivery's name/: ModelResult
 RUN_PREFIX = "runs/"  # + dataset/sequence/: RunRecord
+OUTPUT_PREFIX = "outputs/"  # + name/: OutputRecord
 WORKER_PREFIX = "workers/"  # + "all/": WorkerRecord
 
 # Blobs: compressed, split into chunks under the prefix, and never overwritten.
@@ -93,6 +94,18 @@ class WorkerRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     zones: dict[str, str] = {}  # by worker that has one
     draining_workers: frozenset[str] = frozenset()
+
+
+class OutputRecord(Struct, frozen=True):
+    """The name of a scoring job's output. It outlives the job, as the workers' files do."""
+
+    name: str
+    job_id: str
+    job_ids: tuple[
+        str, ...
+    ]  # those whose directories may exist: this job, and any that it replaces
+    workers: tuple[str, ...]  # those that may have such a directory
+    is_published: bool = False
 
 
 class HeldBlock(Block, frozen=True, array_like=True, gc=False):
@@ -219,6 +232,7 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 MODULE_RECORD_TYPES: dict[str, type] = {
     MODEL_PREFIX: ModelRecord,
     MODEL_RESULT_PREFIX: ModelResult,
+    OUTPUT_PREFIX: OutputRecord,
     RUN_PREFIX: RunRecord,
     WORKER_PREFIX: WorkerRecord,
 }

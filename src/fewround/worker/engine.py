@@ -14,6 +14,7 @@ from fewround.passes.contract import DesignRequest
 from fewround.passes.wide.level_sums import EffectsRequest
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, Task, TaskFailure
+from fewround.worker.output_directory import OutputDirectory
 from fewround.worker.segments.records import SegmentRecord
 
 IDLE_RANK = (2**31, 0.0)  # below the rank of every job
@@ -38,6 +39,10 @@ class EngineSettings:
     disk_cache_bytes: int | None = 0  # of all processes together; see `DerivedStore`
     process_count: int = 1
     spare_bytes: int | None = None  # of all processes together, for `estimate_matrix_bytes`
+    output_directory: str | None = None
+
+    def open_output_directory(self) -> OutputDirectory:
+        return OutputDirectory(self.output_directory, self.data_directory, self.worker_name)
 
     def create_store(self) -> DerivedStore:
         return DerivedStore(Path(self.state_directory), self.disk_cache_bytes, self.process_count)

@@ -24,6 +24,7 @@ from fewround.passes.inference.cluster_sketch import read_sketch_key
 from fewround.passes.pack_request import LoadRequest, PackRequest
 from fewround.passes.registry import decode_request, inspect_request
 from fewround.passes.row_cache import RowCache
+from fewround.passes.scoring.scores import OutputWriteError, ScoresRequest
 from fewround.passes.shared_cache import SharedCache
 from fewround.passes.zone_rules import add_zone_rules
 from fewround.protocol.aggregate import Aggregate, pack_result
@@ -63,6 +64,7 @@ class TaskRunner:
         settings = settings or EngineSettings("", "", os.devnull, 0)
         self._results_directory = results_directory
         self._get_key = partial(read_sketch_key, settings.sketch_key_file)
+        self._worker_name, self._outputs = settings.worker_name, settings.open_output_directory()
         self._reader = reader
         self._shared_cache = SharedCache()
         self._segments = SegmentCache(reader, settings.create_store())
@@ -130,6 +132,9 @@ class TaskRunner:
         except BlockUnavailableError as error:
             logger.warning("block_unavailable", block_id=error.block_id, error=error.message)
             return TaskFailure(task.token, task.index, error.block_id, error.message)
+        except OutputWriteError as error:
+            logger.warning("output_not_written", job_id=task.token.job_id, error=str(error))
+            return TaskFailure(task.token, task.index, None, str(error))
         except Exception as error:
             logger.exception("task_failed", job_id=task.token.job_id)
             return TaskFailure(task.token, task.index, None, describe_error(error))
@@ -187,6 +192,9 @@ class TaskRunner:
 
     def _start_thread(self, task: Task, entry: QueueEntry) -> asyncio.Future[tuple[Aggregate, int]]:
         request, ranges = decode_request(task.request), task.ranges
+        if isinstance(request, ScoresRequest):
+            create_directory = partial(self._outputs.create_staging_directory, task.token.job_id)
+            request = request.bind_output(self._worker_name, create_directory)
         reader = self._reader
         if isinstance(request, PackRequest) and not request.uses_column_cache:
             types = request.hashing.hashed_types if request.hashing else {}

@@ -35,6 +35,7 @@ from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.health import Health, RejectedError
 from fewround.worker.idle import IdleQueue
 from fewround.worker.inventories import InventoryService
+from fewround.worker.outputs import OutputService
 from fewround.worker.pauses import PauseDetector
 from fewround.worker.pool import EnginePool
 from fewround.worker.precompilation import compile_kernels
@@ -101,6 +102,7 @@ def _divide_resources(configuration: WorkerConfiguration) -> tuple[int, EngineSe
         configuration.disk_cache_bytes,
         core_count,
         max(free_bytes - core_count * _CHILD_BYTES, 0),
+        configuration.output_directory,
     )
 
 
@@ -148,6 +150,7 @@ async def _serve_coordinators(
         attempts,
         PauseDetector(),
         ShareService(scanner, core_count),
+        OutputService(settings.open_output_directory()),
         configuration.zone,
     )
     uses_tls = any(url.startswith("https:") for url in configuration.coordinators)
@@ -172,6 +175,7 @@ async def _serve_coordinators(
             watch_token_file(token_file, set_token),
             worker.pauses.run_ticks(),
             worker.shares.run_reports(),
+            worker.outputs.delete_ended_jobs(),
             *(
                 _maintain_connection(client, url.rstrip("/") + CONNECT_PATH, query, worker, health)
                 for url in configuration.coordinators

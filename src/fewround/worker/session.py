@@ -16,7 +16,7 @@ from fewround.passes.registry import inspect_request
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import Aggregate, DataError, compact_aggregate
 from fewround.protocol.codec import encode_value
-from fewround.protocol.datasets import FileProblem, Inventory
+from fewround.protocol.datasets import FileProblem, Inventory, StoreRevision
 from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import (
     IDLE_HEARTBEAT_SECONDS,
@@ -29,6 +29,7 @@ from fewround.protocol.messages import (
     LeaderState,
     ListingReply,
     ListingRequest,
+    OutputRequest,
     OwnRanges,
     PreparationRequest,
     Registration,
@@ -60,6 +61,7 @@ from fewround.worker.attempts import TaskAttempts
 from fewround.worker.engine import Engine, describe_error
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.inventories import InventoryService
+from fewround.worker.outputs import OutputService
 from fewround.worker.pauses import PauseDetector
 from fewround.worker.preparation import Preparation
 from fewround.worker.retained_tasks import RetainedTasks
@@ -86,6 +88,7 @@ class Worker:
     attempts: TaskAttempts
     pauses: PauseDetector
     shares: ShareService
+    outputs: OutputService
     zone: str | None = None
     leader_session: "Session | None" = None
     retained_tasks: RetainedTasks = field(default_factory=RetainedTasks)
@@ -160,6 +163,9 @@ class Session:
                 self._group.create_task(self._downloader.load_attachments(*requests))
             case ListingRequest():
                 self._start_request(("listing", message.request_id), self._run_listing(message))
+            case OutputRequest():
+                self._record_revision(message.store_revision)
+                self._start_request(("output", message.request_id), self._run_output_step(message))
             case ShareUpdate():
                 worker.shares.apply_update(message, self._send_message)
             case HeartbeatRequest(sent_at):
@@ -184,10 +190,13 @@ class Session:
                 await self._send_heartbeat()
                 self._group.create_task(self._send_heartbeats())
 
+    def _record_revision(self, store_revision: StoreRevision) -> None:
+        if not self._worker.revision_file.record_revision(store_revision):
+            raise ConnectionError("a later leader has replaced this coordinator")
+
     def _record_leader_state(self, leader_state: LeaderState) -> None:
         worker = self._worker
-        if not worker.revision_file.record_revision(leader_state.store_revision):
-            raise ConnectionError("a later leader has replaced this coordinator")
+        self._record_revision(leader_state.store_revision)
         if worker.leader_session and worker.leader_session is not self:
             worker.leader_session.cancel_requests()
         worker.leader_session = self
@@ -195,6 +204,7 @@ class Session:
         worker.engine.retain_jobs(leader_state.active_job_ids)
         worker.tasks.segments.retain_jobs(leader_state.active_job_ids)
         worker.preparation.retain_jobs(leader_state.active_job_ids)
+        worker.outputs.retain_jobs(leader_state.active_job_ids)
 
     async def _start_task(self, task: Task) -> None:
         if packed := task.packed_ranges:
@@ -238,11 +248,16 @@ class Session:
         if isinstance(inspect_request(task.request), HashRequest):
             return await worker.samples.run_task(task, not worker.attempts.has_ended(task))
         worker.preparation.record_task(task)
+        worker.outputs.record_task(task)
         return await worker.tasks.run_task(task)
 
     async def _run_scan(self, scan: Scan) -> None:
         reply = await self._worker.inventories.answer_scan(scan)
         await self._send_message(self._deltas.pack_reply(reply, scan.known_groups))
+
+    async def _run_output_step(self, request: OutputRequest) -> None:
+        await self._send_message(reply := await self._worker.outputs.submit_request(request))
+        logger.info("output_step", job_id=request.job_id, step=request.step, outcome=reply.outcome)
 
     async def _run_listing(self, request: ListingRequest) -> None:
         await self._send_message(await self._worker.shares.answer_listing(request))

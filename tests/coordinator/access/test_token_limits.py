@@ -132,6 +132,7 @@ def test_every_query_parameter_is_a_checked_job_or_names_nothing():
 def create_submission(world, kind):
     """Return the required fields of a job on the token's own dataset."""
     values = {"dataset": "motor", "model": MODEL, "fit": world.own.job_id}
+    values["output_dataset"] = "absent"
     fields = msgspec.structs.fields(kind.submission_type)
     body = {field.name: values[field.name] for field in fields if field.required}
     if kind.name == "recompute":

@@ -125,6 +125,7 @@ def test_the_server_and_the_client_follow_the_document(cluster, document, tmp_pa
     client.describe("motor", by="area", response="claims")
     client.terms(held["job_id"])
     client.recompute(fit)
+    client.predict(fit, output_dataset="prices")
     with suppress(RefusalError):
         client.fit("motor", "claims ~ unknown")
     cluster.pause("w0")

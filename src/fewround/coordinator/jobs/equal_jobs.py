@@ -14,7 +14,12 @@ from msgspec.structs import replace
 
 from fewround.coordinator.jobs.execution import Execution, WaitForTurn
 from fewround.coordinator.jobs.job_submissions import get_commit
-from fewround.protocol.api import AnySubmission, JobStatus, RecomputationSubmission
+from fewround.protocol.api import (
+    AnySubmission,
+    JobStatus,
+    RecomputationSubmission,
+    ScoringSubmission,
+)
 from fewround.protocol.results import Result
 
 
@@ -64,9 +69,11 @@ def compute_sharing_key(status: JobStatus, submission: AnySubmission) -> bytes |
     """Return a key that equal jobs share, or None for a job that must read the rows itself.
 
     A recomputation is an independent check. A run's job and a refit that commits have workers
-    store sums. The key covers the whole of each earlier fit, and no submitter can forge it.
+    store sums, and a scoring job files. The key covers the whole of each earlier fit, and no
+    submitter can forge it.
     """
-    if status.model or get_commit(submission) or isinstance(submission, RecomputationSubmission):
+    is_separate = isinstance(submission, RecomputationSubmission | ScoringSubmission)
+    if status.model or get_commit(submission) or is_separate:
         return None
     request = replace(
         submission,

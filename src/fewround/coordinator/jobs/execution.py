@@ -17,6 +17,7 @@ from fewround.coordinator.manifests.documents import ExchangeRecord
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.passes.registry import AnyRequest
+from fewround.passes.scoring.scores import Publication, PublicationRequest
 from fewround.programs.execution import complete_result, resume_program
 from fewround.programs.refit.preparation import list_next_requests
 from fewround.protocol.aggregate import (
@@ -52,9 +53,11 @@ class Execution:
         levels: LevelsCache,
         log: ExchangeLog,
         is_committed: asyncio.Event | None = None,
+        publish_files: Callable[[PublicationRequest], Awaitable[Publication]] | None = None,
     ) -> None:
         """Until `is_committed` is set, the job runs only its first exchange."""
         self._is_committed = is_committed
+        self._publish_files = publish_files
         self._driver = driver
         self._job = job
         self._program = program
@@ -235,6 +238,9 @@ class Execution:
         return cached
 
     async def _collect_reply(self, exchange: Exchange) -> Aggregate:
+        if self._publish_files and isinstance(exchange.request, PublicationRequest):
+            self._phase = exchange.name
+            return pack_result(await self._publish_files(exchange.request))
         self.records.append(record := await self._run_exchange(exchange))
         reply, compact = await asyncio.to_thread(_merge_replies, record.result)
         if not reply.errors:

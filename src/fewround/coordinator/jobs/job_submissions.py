@@ -26,6 +26,7 @@ from fewround.protocol.api import (
     CommitRequest,
     JobStatus,
     RefitSubmission,
+    ScoringSubmission,
 )
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.job_kinds import embed_fits, get_formula, get_job_kind, list_fit_references
@@ -89,6 +90,8 @@ class JobSubmissions:
         """Accept a job. A run names its `model`, and any early job that has this submission."""
         if get_commit(submission):
             submitter.check_role("commit", "A job that commits")
+        if isinstance(submission, ScoringSubmission) and submission.overwrite:
+            submitter.check_role("commit", "Overwriting an output")
         refused = await self._find_repeated_refusal(submission, submitter)
         check = await self._check_submission(submission, submitter)
         async with self._submission_lock.acquire(get_job_kind(submission).name):

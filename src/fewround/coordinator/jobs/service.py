@@ -32,6 +32,7 @@ from fewround.coordinator.jobs.job_submissions import (
     measure_usage,
 )
 from fewround.coordinator.jobs.levels_cache import LevelsCache
+from fewround.coordinator.jobs.outputs import Outputs
 from fewround.coordinator.jobs.preparations import schedule_preparation
 from fewround.coordinator.jobs.removed_files import compare_with_fit
 from fewround.coordinator.jobs.resumption.exchange_log import ExchangeLog, LogBudget
@@ -44,6 +45,7 @@ from fewround.protocol.api import (
     AnySubmission,
     JobStatus,
     Progress,
+    ScoringSubmission,
 )
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.datasets import Snapshot
@@ -83,6 +85,7 @@ class JobService:
         self.active: dict[str, ActiveJob] = {}
         self.attempts = JobAttempts(repository, self.active, self._is_waiting)
         self.lineage = Lineage(repository)
+        self.outputs = Outputs(repository, driver)
         self._repository = repository
         self._driver = driver
         self._create_task = create_task
@@ -112,6 +115,7 @@ class JobService:
             queues[status.priority, status.kind][status.job_id] = job.may_resume
         for queue in queues.values():
             self._create_task(self._resume_in_order(queue))
+        self._remove_abandoned_outputs()
 
     def start_accepted_job(
         self,
@@ -186,6 +190,7 @@ class JobService:
         is_cancelled = self._repository.jobs.get(job_id, status).status == "cancelled"
         if is_cancelled and (job := self.active.get(job_id)):
             job.task.cancel()
+            self._remove_abandoned_outputs()
         return self.get_status(job_id)
 
     async def delete_job(
@@ -268,7 +273,12 @@ class JobService:
             if job.execution:
                 job.execution.close_job()
         content = encode_unsuccessful_job(status, job.commit)
-        return await job.retry_while_full(partial(self._results.save_final_status, status, content))
+        await job.retry_while_full(partial(self._results.save_final_status, status, content))
+        return self._remove_abandoned_outputs()
+
+    def _remove_abandoned_outputs(self) -> None:
+        for removal in self.outputs.create_removals():
+            self._create_task(removal)
 
     async def _load_snapshot(self, status: JobStatus) -> Snapshot:
         if not status.snapshot:
@@ -286,6 +296,11 @@ class JobService:
     ) -> Result:
         """With `is_committed`, `snapshot` is the candidate of an `EarlyRun`."""
         repository, has_commit = self._repository, get_commit(submission) is not None
+        publish_files = None
+        if isinstance(submission, ScoringSubmission):
+            self.outputs.check_name(status.job_id, submission)
+            arguments = status.job_id, self.active[status.job_id], submission
+            publish_files = partial(self.outputs.publish_files, *arguments)
         fits, new_blocks = await catalog.load_fits(repository, submission), None
         kind, deliveries, removed_blocks = get_job_kind(submission), {}, None
         if kind.previous_field and (previous := fits.get(kind.previous_field)):
@@ -321,7 +336,9 @@ class JobService:
         program = create_program(submission, fits, new_blocks, deliveries, data)
         levels = self._levels if kind.uses_cached_levels else LevelsCache()
         log = ExchangeLog(repository, self._log_budget, self.attempts, status.job_id, snapshot)
-        execution = Execution(self._driver, job, program, set(members), levels, log, is_committed)
+        execution = Execution(
+            self._driver, job, program, set(members), levels, log, is_committed, publish_files
+        )
         self.active[status.job_id].execution = execution
         result = await self._equal_jobs.run_job(
             None if is_committed else compute_sharing_key(status, submission),

@@ -47,6 +47,7 @@ from fewround.protocol.messages import (
     CoordinatorMessage,
     LeaderState,
     ListingReply,
+    OutputReply,
     OwnRanges,
     Registration,
     RegistrationRequest,
@@ -224,6 +225,8 @@ class Leader:
         elif isinstance(message, ListingReply | ShareReport):
             if is_admitted:
                 self.shared.handle_message(connection.name, message)
+        elif isinstance(message, OutputReply):
+            self.jobs.outputs.record_reply(connection.name, message)
         elif isinstance(message, AttachmentRequest):
             connection.send_message(AttachmentChunk.from_request(message))
         elif is_admitted:

@@ -1,0 +1,51 @@
+# The commit protocol of scoring in place
+
+## The problem
+
+Every other pass returns sums, and a duplicate reply is simply discarded. A scoring pass leaves files. Hedges, split tasks, repeated tasks and a new leader
+all score some rows twice, on different disks, and no rename is atomic across machines. Readers will use `OUTPUT_DIRECTORY/NAME/*.parquet` on
+every worker, without asking the coordinator which files count.
+
+## The protocol
+
+The invariant: **if the job is complete, the directories `NAME` of all workers together have each selected row once. Otherwise they are removed.**
+
+1. **Score.** An ordinary exchange. Each core writes files with random names into `.staging/JOB`, syncs them, and lists them in its reply. The
+   exchange's own check, that no row is counted twice, decides which replies count, and so which files. Staged names do not end in `.parquet`.
+2. **Prepare.** The leader sends each connected worker its files. The worker checks their sizes, moves them into one directory with a manifest, deletes the job's other files,
+   and syncs. All that needs space happens here. If a worker with files is silent or has lost one, the job returns to step 1. Nothing is visible yet.
+3. **Record.** The leader writes to the store which workers may have a directory `NAME` from now on. The write also reserves the name, and fails under a later leader.
+4. **Publish.** Each of those workers renames its directory to `NAME`, and syncs. The leader waits for all of them, marks the record as published, and
+   completes the job. A worker that reports lost files sends the job back to step 1.
+
+A worker in the record is never replaced, because it may have published. Each later attempt, of this job or of one that overwrites it, waits for that worker, and tells it
+to replace or remove its directory. So the record needs no list of files: a new leader replays or repeats step 1, and the other steps are idempotent.
+
+| Fault | What happens |
+|---|---|
+| A hedge or a released range | The loser's files are in no accepted reply, so step 2 deletes them. A late one is deleted once the job has left the leader's list of active jobs |
+| A worker ends before step 3 | Replicas score again. It deletes its staged files when it returns |
+| A worker ends after step 3 | The job is delayed until it returns, even with an empty disk. After the timeout, the job is refused and the output is removed |
+| The leader ends or is paused | The next one resumes. Each request has the store's revision, so a worker that has heard the new leader rejects the old one |
+| A full disk | The task fails and deletes its files, and replicas take the rows |
+| A cancellation after step 3 | The leader removes the directories, also those of workers that connect later, and then the record |
+| The same request again | With its idempotency key, it gets the first job. Otherwise the name is taken, and it is refused before it scores |
+| A restored store that lacks the record | Each worker refuses to replace another job's directory. A removal names the jobs whose directories it may delete |
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| Publish only a list of files, as Delta does | It is atomic, but every reader would need the list, and a glob would read lost attempts |
+| A file name for each row range, so that repeats overwrite each other | Repeats are on other disks, and ranges are cut differently after a takeover |
+| Score a silent worker's rows again after step 3 too | It may have published, and its rows would be there twice until it returns |
+| Complete the job without such a worker, which publishes on its return | A reader would miss its rows after a confirmed success |
+| Treat an equal request as done | Someone may have deleted the files. Treating it as an overwrite would change a committed output under its readers |
+| Score again only the lost worker's rows | A file spans blocks that other files share, so each reply would have to list its ranges and its counts by file. Left out: such a loss now repeats the whole pass |
+
+Without step 2, a worker that ended at any time after its task would block the job. With it, that takes an end within the few milliseconds of steps 3 and 4.
+
+## The columns
+
+A `number` column may be an integer in one file and a float in the next, and a batch of nulls has no type. DuckDB takes the first file's schema for a glob, and would round
+the other files' floats. So a pass over the kept numeric columns first chooses one type for all files.

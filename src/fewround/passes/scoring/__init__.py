@@ -1,0 +1,1 @@
+"""The passes of scoring in place, which writes predictions to files."""

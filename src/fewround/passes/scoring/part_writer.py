@@ -1,0 +1,70 @@
+"""The Parquet files that one core writes for one task, in its job's staging directory."""
+
+import os
+import secrets
+from contextlib import suppress
+from pathlib import Path
+from typing import BinaryIO
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fewround.protocol.outputs import OutputFile
+
+STAGED_SUFFIX = ".tmp"  # so that no search for Parquet files finds a lost attempt
+_MINIMUM_GROUP_ROW_COUNT = 2**16
+_MAXIMUM_FILE_ROW_COUNT = 2**24
+
+
+class PartWriter:
+    def __init__(self, directory: Path, schema: pa.Schema) -> None:
+        self.files: list[OutputFile] = []
+        self._directory, self._schema = directory, schema
+        self._batches: list[pa.RecordBatch] = []
+        self._buffered_row_count = 0
+        self._open: tuple[BinaryIO, pq.ParquetWriter] | None = None
+
+    def add_rows(self, arrays: list[pa.Array]) -> None:
+        self._batches.append(batch := pa.RecordBatch.from_arrays(arrays, schema=self._schema))
+        self._buffered_row_count += len(batch)
+        if self._buffered_row_count >= _MINIMUM_GROUP_ROW_COUNT:
+            self._write_group()
+
+    def close(self) -> None:
+        """Make the content of `files` durable."""
+        if self._batches:
+            self._write_group()
+        self._close_file()
+
+    def delete_files(self) -> None:
+        for part in reversed(self._open or ()):
+            with suppress(OSError, ValueError, pa.ArrowException):
+                part.close()
+        for file in self.files:
+            self._get_path(file).unlink(missing_ok=True)
+
+    def _get_path(self, file: OutputFile) -> Path:
+        return self._directory / (file.name + STAGED_SUFFIX)
+
+    def _write_group(self) -> None:
+        if self._open is None:
+            self.files.append(OutputFile(f"part-{secrets.token_hex(16)}.parquet", 0, 0))
+            self._directory.mkdir(exist_ok=True)
+            file = self._get_path(self.files[-1]).open("xb")
+            texts = [field.name for field in self._schema if field.type == pa.string()]
+            self._open = file, pq.ParquetWriter(file, self._schema, use_dictionary=texts)
+        self._open[1].write_table(pa.Table.from_batches(self._batches))
+        self.files[-1].row_count += self._buffered_row_count
+        self._batches, self._buffered_row_count = [], 0
+        if self.files[-1].row_count >= _MAXIMUM_FILE_ROW_COUNT:
+            self._close_file()
+
+    def _close_file(self) -> None:
+        if self._open:
+            file, writer = self._open
+            writer.close()
+            file.flush()
+            os.fsync(file.fileno())
+            self.files[-1].byte_count = file.tell()
+            file.close()
+            self._open = None

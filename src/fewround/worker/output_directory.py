@@ -1,0 +1,183 @@
+"""A worker's `output_directory`: the staged files of jobs, and the published outputs.
+
+    NAME/                      a published output, with its manifest
+    .staging/worker            the name of the worker that owns the directory
+    .staging/JOB/part-*.tmp    the files of the job's tasks, also of those that do not count
+    .staging/JOB/prepared/     the files that count, as they will be published
+
+Each step is idempotent, and may be repeated after a crash. See journal/scoring-in-place.md.
+"""
+
+import os
+import shutil
+from collections.abc import Container, Iterable
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from fewround.errors import RefusalError
+from fewround.files import sync_directory, write_atomically
+from fewround.passes.scoring.part_writer import STAGED_SUFFIX
+from fewround.protocol.messages import OutputReply, OutputRequest
+from fewround.protocol.outputs import OutputManifest
+
+MANIFEST_NAME = "_manifest.json"
+_STAGING_NAME, _OWNER_NAME, _PREPARED_NAME, _REPLACED_NAME = ".staging", "worker", "prepared", "old"
+
+
+class OutputDirectory:
+    """`path` is None for a worker that has none."""
+
+    def __init__(self, path: str | None, data_directory: str, worker: str) -> None:
+        self._configured_path, self._data_directory, self._worker = path, data_directory, worker
+
+    def create_staging_directory(self, job_id: str) -> Path:
+        """Return the job's directory, or raise `RefusalError` if the configuration forbids it."""
+        staging = self._resolve_path() / _STAGING_NAME
+        staging.mkdir(parents=True, exist_ok=True)
+        if not (staging / _OWNER_NAME).exists():
+            write_atomically(staging / _OWNER_NAME, self._worker.encode())
+            self._resolve_path()
+        (staging / job_id).mkdir(exist_ok=True)
+        return staging / job_id
+
+    def list_staged_jobs(self) -> list[str]:
+        with suppress(RefusalError, OSError):
+            return [x.name for x in (self._resolve_path() / _STAGING_NAME).iterdir() if x.is_dir()]
+        return []
+
+    def delete_staged_jobs(self, job_ids: Iterable[str]) -> None:
+        for job_id in job_ids:
+            shutil.rmtree(self._resolve_path() / _STAGING_NAME / job_id, ignore_errors=True)
+
+    def answer_request(self, request: OutputRequest) -> OutputReply:
+        if self._configured_path is None and not (request.files or request.is_required):
+            return OutputReply(request.request_id, "done")
+        try:
+            target = self._resolve_path() / request.name
+            present = _read_manifest(target)
+            is_replaceable = present and (request.overwrite or present.job_id in request.job_ids)
+            if request.step == "remove":
+                if is_replaceable:
+                    self._replace_output(request, None)
+            elif os.path.lexists(target) and not is_replaceable:
+                source = f"the output of job {present.job_id}" if present else "no output of a job"
+                message = f"{target} exists on {self._worker}, and is {source}."
+                return OutputReply(request.request_id, "exists", message, bool(present))
+            elif not self._run_step(request, target):
+                return OutputReply(request.request_id, "lost", "its staged files are missing")
+        except RefusalError as error:
+            return OutputReply(request.request_id, "failed", str(error))
+        except OSError as error:
+            return OutputReply(
+                request.request_id, "failed", f"{error.strerror} in output_directory"
+            )
+        return OutputReply(request.request_id, "done", str(target), target.exists())
+
+    def _run_step(self, request: OutputRequest, target: Path) -> bool:
+        """Return False if a file is lost."""
+        staging = target.parent / _STAGING_NAME / request.job_id
+        prepared = staging / _PREPARED_NAME
+        if request.files and _is_complete(target, request):
+            sync_directory(target.parent)
+        elif request.step == "prepare":
+            return _is_complete(prepared, request) or self._prepare_files(request, staging)
+        elif request.files and not _is_complete(prepared, request):
+            return False
+        else:
+            self._replace_output(request, prepared if request.files else None)
+        shutil.rmtree(staging, ignore_errors=True)
+        return True
+
+    def _prepare_files(self, request: OutputRequest, staging: Path) -> bool:
+        if not request.files:
+            shutil.rmtree(staging, ignore_errors=True)
+            return True
+        prepared, names = staging / _PREPARED_NAME, {file.name for file in request.files}
+        if not staging.is_dir():
+            return False
+        prepared.mkdir(exist_ok=True)
+        _delete_other_files(prepared, names)
+        for name in names:
+            with suppress(FileNotFoundError):  # it has been moved, or it is lost
+                (staging / (name + STAGED_SUFFIX)).rename(prepared / name)
+        _delete_other_files(staging, ())
+        manifest = OutputManifest(
+            request.job_id, request.attempt_id, self._worker, request.workers, request.files
+        )
+        write_atomically(prepared / MANIFEST_NAME, msgspec.json.encode(manifest))
+        for directory in (staging, *staging.parents[:2]):
+            sync_directory(directory)
+        return _is_complete(prepared, request)
+
+    def _replace_output(self, request: OutputRequest, prepared: Path | None) -> None:
+        """Rename the present output before its deletion, so that no crash leaves a part of it."""
+        target = self._resolve_path() / request.name
+        if not (target.exists() or prepared):
+            return
+        replaced = self.create_staging_directory(request.job_id) / _REPLACED_NAME
+        if target.exists():
+            shutil.rmtree(replaced, ignore_errors=True)
+            target.rename(replaced)
+        if prepared:
+            prepared.rename(target)
+        sync_directory(target.parent)
+        shutil.rmtree(replaced.parent, ignore_errors=True)
+
+    def _resolve_path(self) -> Path:
+        """Links are resolved on each use, since a volume may be mounted later."""
+        if self._configured_path is None:
+            raise _refuse_configuration(
+                "A worker with some of the rows has no output_directory. Set it in each worker's"
+                " worker.toml, and restart them."
+            )
+        path = Path(self._configured_path).resolve()
+        if problem := find_overlap(path, self._data_directory):
+            raise _refuse_configuration(f"On {self._worker}, {problem}.")
+        with suppress(FileNotFoundError):
+            owner_path = path / _STAGING_NAME / _OWNER_NAME
+            if (owner := owner_path.read_text(errors="replace")) != self._worker:
+                raise _refuse_configuration(
+                    f"The output_directory of {self._worker} belongs to the worker {owner}. Give"
+                    f" each worker its own, or delete {owner_path} if it was renamed."
+                )
+        return path
+
+
+def find_overlap(output_directory: str | Path, data_directory: str) -> str | None:
+    output, data = Path(output_directory).resolve(), Path(data_directory).resolve()
+    if output.is_relative_to(data) or data.is_relative_to(output):
+        return f"output_directory {output} overlaps data_directory {data}; choose another"
+    return None
+
+
+def _refuse_configuration(message: str) -> RefusalError:
+    return RefusalError("invalid_configuration", message, ["output_directory"])
+
+
+def _read_manifest(directory: Path) -> OutputManifest | None:
+    with suppress(FileNotFoundError, NotADirectoryError, msgspec.DecodeError, UnicodeError):
+        if not directory.is_symlink():
+            return msgspec.json.decode(
+                (directory / MANIFEST_NAME).read_bytes(), type=OutputManifest
+            )
+    return None
+
+
+def _is_complete(directory: Path, request: OutputRequest) -> bool:
+    manifest = _read_manifest(directory)
+    if not manifest or (manifest.job_id, manifest.attempt_id) != (
+        request.job_id,
+        request.attempt_id,
+    ):
+        return False
+    with suppress(FileNotFoundError):
+        return all((directory / x.name).stat().st_size == x.byte_count for x in request.files)
+    return False
+
+
+def _delete_other_files(directory: Path, names: Container[str]) -> None:
+    for path in directory.iterdir():
+        if path.name not in names and not path.is_dir():
+            path.unlink(missing_ok=True)

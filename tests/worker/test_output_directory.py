@@ -1,0 +1,115 @@
+"""The steps of a publication on one worker, with a crash at each change of its disk."""
+
+import itertools
+import os
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from fewround.errors import RefusalError
+from fewround.protocol.datasets import StoreRevision
+from fewround.protocol.messages import OutputRequest
+from fewround.protocol.outputs import OutputFile
+from fewround.worker.output_directory import OutputDirectory
+
+REVISION = StoreRevision("store", 0.0, "term", 1)
+
+
+class CrashError(BaseException):
+    pass
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return OutputDirectory(str(tmp_path / "output"), str(tmp_path / "data"), "w0")
+
+
+def stage_files(directory, job_id, digits, **options):
+    """Stage a file for each digit, and one of a lost attempt. Return the request to prepare."""
+    files = [OutputFile(f"part-{digit * 32}.parquet", 1, 4) for digit in f"{digits}f"]
+    for file in files:
+        (directory.create_staging_directory(job_id) / f"{file.name}.tmp").write_text("rows")
+    arguments = "prices", job_id, (job_id,), digits, ["w0"], files[:-1]
+    return OutputRequest(0, REVISION, "prepare", *arguments, **options)
+
+
+def run_steps(directory, request):
+    steps = ("prepare", "publish")
+    return [directory.answer_request(replace(request, step=step)).outcome for step in steps]
+
+
+def list_published_digits(tmp_path):
+    return "".join(sorted(path.name[5] for path in tmp_path.glob("output/prices/*.parquet")))
+
+
+def test_crash_leaves_one_whole_output_or_none(tmp_path, monkeypatch):
+    for crash_index in itertools.count():
+        root = tmp_path / str(crash_index)
+        directory = OutputDirectory(str(root / "output"), str(root / "data"), "w0")
+        assert run_steps(directory, stage_files(directory, "old", "12")) == ["done"] * 2
+        request, calls = stage_files(directory, "new", "345", overwrite=True), itertools.count()
+
+        def wrap_call(function, calls=calls, crash_index=crash_index):
+            def call(*arguments, **options):
+                if next(calls) >= crash_index:
+                    raise CrashError
+                return function(*arguments, **options)
+
+            return call
+
+        try:
+            with monkeypatch.context() as patch:
+                for name in ("rename", "replace", "unlink", "rmdir", "mkdir"):
+                    patch.setattr(os, name, wrap_call(getattr(os, name)))
+                run_steps(directory, request)
+            break
+        except CrashError:
+            assert list_published_digits(root) in ("12", "", "345")
+        assert run_steps(directory, request) == ["done"] * 2
+        assert list_published_digits(root) == "345" and not directory.list_staged_jobs()
+    assert crash_index > 10
+
+
+@pytest.mark.parametrize("damage", [Path.unlink, lambda path: path.write_text("ro")])
+def test_missing_or_short_file_is_not_published(directory, tmp_path, damage):
+    request = stage_files(directory, "job", "12")
+    damage(next(tmp_path.glob("output/.staging/job/part-2*")))
+    assert run_steps(directory, request) == ["lost"] * 2
+    assert not (tmp_path / "output/prices").exists()
+
+
+def test_later_attempt_replaces_the_prepared_files(directory, tmp_path):
+    assert directory.answer_request(first := stage_files(directory, "job", "12")).outcome == "done"
+    assert directory.answer_request(second := stage_files(directory, "job", "3")).outcome == "done"
+    assert directory.answer_request(replace(first, step="publish")).outcome == "lost"
+    assert run_steps(directory, second) == ["done"] * 2
+    assert list_published_digits(tmp_path) == "3"
+
+
+def test_output_of_an_unnamed_job_is_neither_replaced_nor_removed(directory, tmp_path):
+    run_steps(directory, first := stage_files(directory, "first", "1"))
+    second = stage_files(directory, "second", "2")
+    assert run_steps(directory, second) == ["exists"] * 2
+    directory.answer_request(replace(second, step="remove"))
+    assert list_published_digits(tmp_path) == "1"
+    directory.answer_request(replace(first, step="remove"))
+    assert not (tmp_path / "output/prices").exists() and directory.list_staged_jobs() == ["second"]
+
+
+@pytest.mark.parametrize(
+    ("path", "worker", "message"),
+    [
+        (None, "w0", "has no output_directory"),
+        ("data/scores", "w0", "overlaps data_directory"),
+        (".", "w0", "overlaps data_directory"),
+        ("output", "w1", "belongs to the worker w0"),
+    ],
+)
+def test_misconfigured_directory_is_refused(directory, tmp_path, path, worker, message):
+    directory.create_staging_directory("job")
+    before = set(tmp_path.rglob("*"))
+    other = OutputDirectory(path and str(tmp_path / path), str(tmp_path / "data"), worker)
+    with pytest.raises(RefusalError, match=message):
+        other.create_staging_directory("other")
+    assert not other.list_staged_jobs() and set(tmp_path.rglob("*")) == before
