@@ -133,8 +133,7 @@ def add_selection_arguments(parser: ArgumentParser) -> None:
         nargs="+",
         default=[],
         metavar="COLUMN",
-        help="a column or expression to tabulate, besides those of the model; with --baseline,"
-        " also two as in A:B",
+        help="a column or expression to tabulate, besides those of the model, or two as in A:B",
     )
     parser.add_argument("--dataset", help="the dataset (default: the fit's)")
     parser.add_argument(

@@ -18,7 +18,6 @@ from fewround.client.submissions import create_description, create_term_tests
 from fewround.protocol.results import FitResult
 
 DESCRIPTION_OPTIONS: Options = {
-    "response": (str, "COLUMN", "the column or expression to total, such as the claim count"),
     "exposure": (str, "COLUMN", "the denominator of the rate (default: 1 for each row)"),
     "weights": (str, "COLUMN", "multiplies the response and the exposure"),
     "where": MODEL_OPTIONS["where"],
@@ -39,6 +38,12 @@ def add_describe_arguments(parser: ArgumentParser) -> None:
     parser.add_argument(
         "--model", metavar="FILE.toml", help="use its response, exposure, weights and fitted rows"
     )
+    parser.add_argument(
+        "--response",
+        action="append",
+        metavar="COLUMN",
+        help="the column or expression to total, such as the claim count; repeat it for several",
+    )
     add_options(parser, DESCRIPTION_OPTIONS)
     add_output_argument(parser)
     add_manifest_argument(parser)
@@ -48,6 +53,8 @@ def add_describe_arguments(parser: ArgumentParser) -> None:
 def run_describe(arguments: Namespace) -> int:
     check_output_path(arguments.output)
     settings = {key: getattr(arguments, key) for key in DESCRIPTION_OPTIONS}
+    responses = arguments.response
+    settings["response"] = responses[0] if responses and len(responses) == 1 else responses
     model = arguments.model and read_model_file(arguments.model, MODEL_PARSERS)
     submission = create_description(arguments.dataset, arguments.by, model=model, **settings)
     return print_result(run_job(submission, arguments, choose_manifest_form(arguments)), arguments)

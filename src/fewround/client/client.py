@@ -173,7 +173,7 @@ class Client(DatasetMethods, HistoryMethods, ModelMethods, PlacementMethods):
         dataset: str,
         by: str | Iterable[str] = (),
         *,
-        response: str | None = None,
+        response: str | Iterable[str] | None = None,
         exposure: str | None = None,
         weights: str | None = None,
         where: str | None = None,

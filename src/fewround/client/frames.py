@@ -20,8 +20,10 @@ class Evaluation(dict[str, "Any"]):
 
     @property
     def tables(self) -> dict[str, pd.DataFrame]:
-        """Actual against expected by level or band, for each factor and numeric column."""
-        return {table["name"]: create_frame(table["groups"], "label") for table in self["tables"]}
+        """Actual against expected by level or band, for each column and each "A:B" of `by`."""
+        frames = {table["name"]: create_frame(table["groups"], "label") for table in self["tables"]}
+        pairs = self.get("two_way_tables", ())
+        return frames | {x["name"]: _create_cell_frame(x["cells"], x["axes"]) for x in pairs}
 
     @property
     def distribution(self) -> pd.DataFrame:
@@ -73,8 +75,18 @@ class Description(dict[str, "Any"]):
 
     @property
     def tables(self) -> dict[str, pd.DataFrame]:
-        """Rows, exposure, response and rate, with an index level for each axis of the table."""
-        return {x["name"]: _create_cell_frame(x["cells"], x["axes"]) for x in self["tables"]}
+        """Rows, exposure, response and rate, with an index level for each axis of the table.
+
+        Several responses have the columns `response_NAME` and `rate_NAME`.
+        """
+        frames = {x["name"]: _create_cell_frame(x["cells"], x["axes"]) for x in self["tables"]}
+        for frame in frames.values() if "response_names" in self else ():
+            values = {key: frame.pop(f"{key}s").tolist() for key in ("response", "rate")}
+            del frame["response"], frame["rate"]
+            for index, name in enumerate(self["response_names"]):
+                for key, rows in values.items():
+                    frame[f"{key}_{name}"] = [row[index] for row in rows]
+        return frames
 
 
 class TermTests(dict[str, "Any"]):

@@ -21,6 +21,7 @@ from fewround.results.premium_text import describe_pure_premium
 from fewround.results.summary_tables import (
     UNKNOWN_BLOCK_CHANGES,
     list_setting_changes,
+    tabulate_cells,
     tabulate_changes,
     tabulate_directories,
     tabulate_groups,
@@ -130,6 +131,10 @@ def format_evaluation(evaluation: EvaluationResult) -> str:
         format_columns(tabulate_groups(table.name, table.groups))
         for table in sorted(evaluation.tables, key=lambda table: not table.is_in_model)
     ]
+    sections += [
+        format_columns(tabulate_cells(table.axes, table.cells))
+        for table in evaluation.two_way_tables or ()
+    ]
     sections.append(format_columns(tabulate_groups("Lift, by predicted rate", evaluation.lift)))
     return "\n\n".join([*sections, _format_totals(evaluation)])
 
@@ -167,6 +172,8 @@ def _format_totals(evaluation: EvaluationResult) -> str:
         figures.append(f"actual/expected {evaluation.ratio:.4f}")
     if evaluation.gini is not None:
         figures.append(f"Gini {evaluation.gini:.4f}")
+    if evaluation.auc is not None:
+        figures.append(f"AUC {evaluation.auc:.4f}")
     summary = (
         f"Job {evaluation.job_id} evaluated job {evaluation.fit_job_id} on"
         f" {format_count(evaluation.row_count, 'row')} of dataset"

@@ -1,5 +1,7 @@
 """The text forms of a description and of term tests."""
 
+from collections.abc import Sequence
+
 from fewround.client.text import (
     escape_text,
     format_columns,
@@ -13,14 +15,8 @@ from fewround.protocol.selection_results import (
     DescriptionTable,
     TermsResult,
 )
-from fewround.results.summary_tables import Column
+from fewround.results.summary_tables import Column, Columns
 
-_CELL_COLUMNS = {
-    "row_count": ("Rows", ",d"),
-    "exposure": ("Exposure", ",.1f"),
-    "response": ("Response", ",.1f"),
-    "rate": ("Rate", "#.4g"),
-}
 _CONDITION_NAMES = {"strengths": "strengths", "constraints": "active constraints"}
 
 
@@ -29,17 +25,24 @@ def format_description(description: DescriptionResult) -> str:
         [x.name, x.type, f"{x.null_count:,}", _format_limit(x.minimum), _format_limit(x.maximum)]
         for x in description.columns
     ]
-    keys = [key for key in _CELL_COLUMNS if getattr(description, key) is not None]
     manifest = description.manifest
     where = f" where {description.where}" if description.where else ""
-    totals = zip(keys[1:], _format_totals(description, keys[1:]), strict=True)
+    _, *columns = _tabulate_totals(description, [description]).values()
+    names = ["exposure", "response", "rate"]
+    if description.response_names:
+        names[1:] = [column.title for column in columns[1:]]
+    totals = (
+        (name, format(column.values[0], column.style))
+        for name, column in zip(names, columns, strict=False)
+        if column.values[0] is not None
+    )
     footer = (
         f"{format_count(description.row_count, 'row')} of dataset {manifest.dataset}, snapshot"
         f" {manifest.snapshot}{where}: {', '.join(map(' '.join, totals))}"
     )
     sections = [
         format_table(["Column", "Type", "Nulls", "Minimum", "Maximum"], rows, 2),
-        *(_format_cells(table, keys) for table in description.tables),
+        *(_format_cells(description, table) for table in description.tables),
         escape_text(footer),
     ]
     return "\n\n".join(sections)
@@ -51,14 +54,32 @@ def _format_limit(value: float | str | None) -> str:
     return value or ""
 
 
-def _format_totals(totals: Cell | DescriptionResult, keys: list[str]) -> list[str]:
-    return [format_value(getattr(totals, key), _CELL_COLUMNS[key][1]) for key in keys]
+def _tabulate_totals(
+    description: DescriptionResult, cells: Sequence[Cell | DescriptionResult]
+) -> Columns:
+    columns = {
+        "rows": Column("Rows", [cell.row_count for cell in cells], ",d"),
+        "exposure": Column("Exposure", [cell.exposure for cell in cells], ",.1f"),
+    }
+    titles = [(name, f"{name} rate") for name in description.response_names or ()]
+    for index, (name, rate_name) in enumerate(titles or [("Response", "Rate")]):
+        responses = [(cell.responses or [cell.response])[index] for cell in cells]
+        rates = [(cell.rates or [cell.rate])[index] for cell in cells]
+        if description.response is not None:
+            columns[f"response {index}"] = Column(name, responses, ",.1f")
+        if description.rate is not None:
+            columns[f"rate {index}"] = Column(rate_name, rates, "#.4g")
+    return columns
 
 
-def _format_cells(table: DescriptionTable, keys: list[str]) -> str:
-    header = [*map(escape_text, table.axes), *(_CELL_COLUMNS[key][0] for key in keys)]
-    rows = [[*map(str, cell.labels), *_format_totals(cell, keys)] for cell in table.cells]
-    return format_table(header, rows, len(table.axes))
+def _format_cells(description: DescriptionResult, table: DescriptionTable) -> str:
+    columns = _tabulate_totals(description, table.cells).values()
+    header = map(escape_text, [*table.axes, *(column.title for column in columns)])
+    rows = (
+        [*map(str, cell.labels), *(format_value(x.values[index], x.style) for x in columns)]
+        for index, cell in enumerate(table.cells)
+    )
+    return format_table(list(header), rows, len(table.axes))
 
 
 def format_terms(result: TermsResult) -> str:

@@ -166,6 +166,8 @@ def create_description(dataset: str, by: str | Iterable[str] = (), **settings: A
     """`settings` are other fields of `DescriptionSubmission`."""
     if isinstance(model := settings.get("model"), dict):
         settings["model"] = encode_model(model)
+    if not isinstance(response := settings.get("response"), str | None):
+        settings["response"] = list(response)
     return {"kind": "describe", "dataset": dataset, "by": list_strings(by), **settings}
 
 

@@ -179,4 +179,5 @@ def _describe_holdout(fit: FitResult, holdout: HoldoutFigures) -> str:
     ]
     figures += [] if holdout.ratio is None else [f"actual/expected {holdout.ratio:.4f}"]
     figures += [] if holdout.gini is None else [f"Gini {holdout.gini:.4f}"]
+    figures += [] if holdout.auc is None else [f"AUC {holdout.auc:.4f}"]
     return ", ".join(figures)

@@ -103,7 +103,7 @@ def describe(
     frame: Any,
     by: str | Iterable[str] = (),
     *,
-    response: str | None = None,
+    response: str | Iterable[str] | None = None,
     exposure: str | None = None,
     weights: str | None = None,
     where: str | None = None,

@@ -21,6 +21,7 @@ from fewround.passes.histograms import (
     SCORE_BIN_COUNT,
     TOTAL_NAMES,
     Indices,
+    add_columns,
     add_rows,
     find_bands,
     find_score_bins,
@@ -29,6 +30,7 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
 
 CHUNK_ROW_COUNT = 2**14  # the `TOTAL_NAMES` of this many rows fit in the L2 cache
+_MAXIMUM_VARIANCE = 1e290  # of a row, so that no sum overflows
 
 
 class Scoring(Struct, frozen=True):
@@ -38,6 +40,10 @@ class Scoring(Struct, frozen=True):
     center: float
     scale: float
     is_product: bool = False  # of two models with the log link; it has no deviance
+    has_variances: bool = False  # the extra total is the weighted variance function of the mean
+    outcome_bins: tuple[float, float] | None = (
+        None  # center and scale, of predictors with the exposure
+    )
 
 
 @dataclass(slots=True)
@@ -49,8 +55,17 @@ class GroupTotals:
 
     tables: tuple[FloatArray, ...]  # their cells are in row-major order
     scores: FloatArray  # by score bin; empty without `scoring`
+    # The groups of each of `tables`, and of `scores`, with a column for each extra total.
+    extras: tuple[FloatArray, ...]
+    score_extras: FloatArray
+    outcomes: FloatArray  # the weighted successes and failures in each of `Scoring.outcome_bins`
     deviance: float = 0.0
+    residual_square_total: float = 0.0  # only of a product
     saturated_log_likelihood: float = 0.0  # only of a family with a shape
+
+    def list_tables(self) -> list[FloatArray]:
+        """Return `tables` with their extra totals as further columns."""
+        return [np.hstack(pair) for pair in zip(self.tables, self.extras, strict=True)]
 
 
 class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
@@ -62,6 +77,7 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
     edges: tuple[FloatArray, ...] = ()
     tables: tuple[tuple[int, ...], ...] = ()  # the axis indices of each; default: one for each axis
     scoring: Scoring | None = None
+    summed_variable_count: int = 0  # without `scoring`, the first variables are the extra totals
 
     def _list_axis_sizes(self) -> list[int]:
         return [len(x.levels) for x in self.design.factors] + [len(x) + 2 for x in self.edges]
@@ -70,22 +86,67 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
         return self.tables or tuple((axis,) for axis in range(len(self._list_axis_sizes())))
 
     def create_result(self) -> GroupTotals:
-        sizes, width = self._list_axis_sizes(), len(TOTAL_NAMES)
-        cell_counts = (math.prod(sizes[axis] for axis in axes) for axes in self._list_tables())
-        tables = tuple(np.zeros((count, width)) for count in cell_counts)
-        return GroupTotals(tables, np.zeros((SCORE_BIN_COUNT if self.scoring else 0, width)))
+        sizes, scoring = self._list_axis_sizes(), self.scoring
+        counts = [math.prod(sizes[axis] for axis in axes) for axes in self._list_tables()]
+        bin_count = SCORE_BIN_COUNT if scoring else 0
+        extra_count = int(scoring.has_variances) if scoring else self.summed_variable_count
+        return GroupTotals(
+            tuple(np.zeros((count, len(TOTAL_NAMES))) for count in counts),
+            np.zeros((bin_count, len(TOTAL_NAMES))),
+            tuple(np.zeros((count, extra_count)) for count in counts),
+            np.zeros((bin_count, extra_count)),
+            np.zeros((bin_count if scoring and scoring.outcome_bins else 0, 2)),
+        )
 
     def add_batch(self, result: GroupTotals, batch: EncodedBatch) -> None:
         scoring = self.scoring
         scores = self._score_rows(result, batch, scoring) if scoring else np.zeros(0)
         for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
             rows = slice(start, start + CHUNK_ROW_COUNT)
-            totals = self._compute_row_totals(batch, rows, scores[rows])
+            totals, bins = self._compute_row_totals(batch, rows, scores[rows]), None
             if scoring:
                 bins = find_score_bins(scores[rows], scoring.center, scoring.scale)
                 add_rows(result.scores, bins, totals)
+            extras = self._add_extras(result, batch, rows, totals, scores[rows], bins)
             for index, cells in enumerate(self._iterate_cells(batch, rows, len(totals))):
                 add_rows(result.tables[index], cells, totals)
+                if extras is not None:
+                    add_columns(result.extras[index], cells, extras)
+
+    def _add_extras(
+        self,
+        result: GroupTotals,
+        batch: EncodedBatch,
+        rows: slice,
+        totals: FloatArray,
+        scores: FloatArray,
+        bins: Indices | None,
+    ) -> FloatArray | None:
+        """Add the extra sums that belong to no table, and return each row's extra totals, if any.
+
+        `totals` begins with the columns `TOTAL_NAMES` of `rows`, and `bins` are those of `scores`.
+        """
+        scoring, actual, expected = self.scoring, totals[:, 2], totals[:, 3]
+        if scoring and scoring.is_product:
+            result.residual_square_total += float(np.square(actual - expected).sum())
+        if not (result.score_extras.shape[1] or len(result.outcomes)):
+            return None
+        weights = read_rows(batch.weights, rows) if batch.weights else 1.0
+        if scoring is None or bins is None:
+            columns = (batch.variables[index] for index in range(self.summed_variable_count))
+            return np.stack([weights * read_rows(column, rows) for column in columns], axis=1)
+        if scoring.outcome_bins:
+            outcome_bins = bins
+            if batch.exposure:
+                predictors = scores + np.log(read_rows(batch.exposure, rows))
+                outcome_bins = find_score_bins(predictors, *scoring.outcome_bins)
+            add_columns(result.outcomes, outcome_bins, np.stack([actual, weights - actual], axis=1))
+        if not scoring.has_variances:
+            return None
+        variances = get_family(self.design.specification).compute_variance(expected / weights)
+        extras = np.minimum(weights * variances, _MAXIMUM_VARIANCE).reshape(-1, 1)
+        add_columns(result.score_extras, bins, extras)
+        return np.asarray(extras)
 
     def _iterate_cells(self, batch: EncodedBatch, rows: slice, row_count: int) -> Iterator[Indices]:
         """Yield the cell of each of `rows` in each table."""

@@ -30,6 +30,14 @@ def add_rows(totals: FloatArray, indices: Indices, rows: FloatArray) -> None:
 
 
 @define_allocating_kernel
+def add_columns(totals: FloatArray, indices: Indices, rows: FloatArray) -> None:
+    """Add row `i` of `rows` to row `indices[i]` of `totals`, for any number of columns."""
+    for column in range(rows.shape[1]):
+        for row in range(len(indices)):
+            totals[indices[row], column] += rows[row, column]
+
+
+@define_allocating_kernel
 def find_bands(edges: FloatArray, values: FloatArray) -> Indices:
     """Return the number of ascending `edges` at or below each value, or for NaN, all plus one."""
     padded = np.full(EDGE_COUNT, np.nan)  # NaN is at or below no value
@@ -65,5 +73,7 @@ def list_score_edges(center: float, scale: float) -> FloatArray:
 
 def compile_histograms() -> None:
     values: Any = np.zeros(EDGE_COUNT)
-    find_score_bins(values, 0.0, 1.0)
+    add_columns(
+        np.zeros((SCORE_BIN_COUNT, 1)), find_score_bins(values, 0.0, 1.0), values[:, None].copy()
+    )
     add_rows(np.zeros((EDGE_COUNT + 2, 4)), find_bands(values, values), np.zeros((EDGE_COUNT, 4)))

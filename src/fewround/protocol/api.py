@@ -139,7 +139,7 @@ class EvaluationSubmission(Submission, frozen=True, kw_only=True, tag="evaluate"
     where: str | None = None  # replaces the fit's filter and holdout
     holdout: str | None = None  # selects within the filter; it replaces the fit's holdout
     severity: FitReference | None = None  # multiplies the fit to a pure premium
-    by: tuple[str, ...] = ()  # columns or factor expressions, besides the model's own
+    by: tuple[str, ...] = ()  # columns or expressions besides the model's, or two as in "A:B"
     amount: str | None = None  # the total cost of a row's claims
     claim_count: str | None = None  # their number
     allow_different_data: bool = False  # of `severity` and the fit; leaks are then not checked
@@ -175,11 +175,15 @@ class RecomputationSubmission(Submission, frozen=True, kw_only=True, tag="recomp
 
 class DescriptionSubmission(Submission, frozen=True, kw_only=True, tag="describe"):
     by: tuple[str, ...] = ()  # each is a column or an expression, or two as in "A:B"
-    response: str | None = None
+    response: str | Annotated[tuple[str, ...], Meta(min_length=1, max_length=20)] | None = None
     exposure: str | None = None
     weights: str | None = None
     where: str | None = None
     model: ModelSpecification | None = None  # supplies the default of the four fields above
+
+    def list_responses(self) -> list[str]:
+        texts = [self.response] if isinstance(self.response, str) else self.response or ()
+        return list(dict.fromkeys(texts))
 
 
 class TermsSubmission(Submission, frozen=True, kw_only=True, tag="terms"):

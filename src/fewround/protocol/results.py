@@ -473,6 +473,7 @@ class HoldoutFigures(Record, kw_only=True):
     deviance: float
     gini: float | None
     log_likelihood: float | None = None  # only of a negative binomial; comparable across shapes
+    auc: float | None = None  # only of a binomial model
 
 
 class FoldFigures(Record, kw_only=True):
@@ -612,6 +613,28 @@ class Group(Record, kw_only=True):
     expected: float
     ratio: float | None
     lower: float | None = None  # the lower edge of a band
+    ratio_lower: float | None = None  # with `ratio_upper`, its 95% interval
+    ratio_upper: float | None = None
+
+
+class TwoWayCell(Record, kw_only=True):
+    """The fields of a `Group`, for a level or band in each of two axes."""
+
+    labels: Annotated[list[Label], Meta(min_length=2, max_length=2)]
+    row_count: Count
+    exposure: float
+    actual: float
+    expected: float
+    ratio: float | None
+    ratio_lower: float | None = None
+    ratio_upper: float | None = None
+
+
+class TwoWayTable(Record, kw_only=True):
+    name: str
+    axes: Annotated[list[str], Meta(min_length=2, max_length=2)]
+    labels: Annotated[list[list[Label]], Meta(min_length=2, max_length=2)]  # of each, in order
+    cells: Annotated[list[TwoWayCell], Meta(min_length=1)]  # those that have rows
 
 
 class Histogram(Record, kw_only=True):
@@ -657,6 +680,9 @@ class EvaluationResult(Result, kw_only=True, tag="evaluate"):
     leak_check: LeakCheck | None = None
     log_likelihood: float | None = None  # only of a negative binomial; comparable across shapes
     impact: Impact | None = None  # with a baseline
+    auc: float | None = None  # only of a binomial model
+    auc_error_bound: float | None = None
+    two_way_tables: list[TwoWayTable] | None = None
 
 
 class RecomputedCoefficient(Record, kw_only=True):

@@ -21,6 +21,8 @@ class Cell(Record, kw_only=True):
     exposure: float
     response: float | None
     rate: float | None
+    responses: list[float | None] | None = None  # of each of the result's `response_names`
+    rates: list[float | None] | None = None
 
 
 class DescriptionTable(Record, kw_only=True):
@@ -37,6 +39,9 @@ class DescriptionResult(Result, kw_only=True, tag="describe"):
     rate: float | None
     columns: list[ColumnDescription]  # of all rows of the snapshot
     tables: list[DescriptionTable]
+    response_names: list[str] | None = None  # only if there are several; `response` is the first
+    responses: list[float | None] | None = None
+    rates: list[float | None] | None = None
 
 
 class TermChange(Record, kw_only=True):

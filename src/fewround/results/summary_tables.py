@@ -21,6 +21,7 @@ from fewround.protocol.results import (
     PathPoint,
     Shift,
     SmoothEntry,
+    TwoWayCell,
     exponentiate,
 )
 
@@ -155,7 +156,27 @@ def tabulate_path(fit: FitResult, path: Sequence[PathPoint]) -> Columns:
 
 
 def tabulate_groups(title: str, groups: Sequence[Group]) -> Columns:
-    return {"label": Column(title, [str(group.label) for group in groups])} | _fill_columns(
+    labels = Column(title, [str(group.label) for group in groups])
+    return {"label": labels} | _tabulate_totals(groups)
+
+
+def tabulate_cells(axes: Sequence[str], cells: Sequence[TwoWayCell]) -> Columns:
+    labels = {
+        f"label_{index}": Column(title, [str(cell.labels[index]) for cell in cells])
+        for index, title in enumerate(axes)
+    }
+    return labels | _tabulate_totals(cells)
+
+
+def format_ratio_interval(group: Group | TwoWayCell) -> str | None:
+    if group.ratio_lower is None or group.ratio_upper is None:
+        return None
+    ends = group.ratio_lower, group.ratio_upper
+    return " to ".join(format(end, ".3f" if abs(end) < 100 else ".3g") for end in ends)
+
+
+def _tabulate_totals(groups: Sequence[Group | TwoWayCell]) -> Columns:
+    columns = _fill_columns(
         groups,
         row_count=Column("Rows", (), ",d"),
         exposure=Column("Exposure", (), ",.1f"),
@@ -163,6 +184,9 @@ def tabulate_groups(title: str, groups: Sequence[Group]) -> Columns:
         expected=Column("Expected", (), ",.1f"),
         ratio=Column("Actual/expected", (), ".3f", has_fixed_style=True),
     )
+    if any(intervals := list(map(format_ratio_interval, groups))):
+        columns["interval"] = Column("95% interval", intervals, "s")
+    return columns
 
 
 def tabulate_shifts(shifts: Sequence[Shift]) -> Columns:

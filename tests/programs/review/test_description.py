@@ -138,3 +138,33 @@ def test_partition_values_that_are_text():
 def test_invalid_requests_are_refused(by, settings, message):
     with pytest.raises(RefusalError, match=message):
         describe(by, **settings)
+
+
+@pytest.mark.parametrize("weights", [None, "weight"])
+def test_several_responses_have_the_totals_of_separate_jobs(weights):
+    names, by = ["claims", "loss", "age > 50", "clip(margin, 0, 1)", "power"], ("area:age", "power")
+    settings = {"exposure": "exposure", "weights": weights, "where": "fuel == 'diesel'"}
+    description = describe(*by, response=(*names, "loss"), **settings)
+    assert description["response_names"] == names
+    for index, name in enumerate(names):
+        expected = describe(*by, response=name, **settings)
+        for key in ("response", "rate"):
+            assert description[f"{key}s"][index] == pytest.approx(expected[key])
+            for axes in by:
+                values = description.tables[axes][f"{key}_{name}"]
+                pd.testing.assert_series_equal(
+                    values, expected.tables[axes][key], check_names=False
+                )
+    rows = POLICIES.query("fuel == 'diesel'")
+    assert description["responses"][1] == pytest.approx((rows.loss * rows.get(weights, 1)).sum())
+
+
+@pytest.mark.parametrize(
+    ("response", "code"),
+    [("income", "null_value"), ("area", "invalid_model"), ("absent", "invalid_model")],
+)
+def test_each_response_is_validated(response, code):
+    for responses in (["claims", response], [response, "claims"]):
+        with pytest.raises(RefusalError, match=response) as error:
+            fewround.describe(POLICIES, "fuel", response=responses)
+        assert error.value.reason.code == code

@@ -60,6 +60,15 @@ class Family:
         """Apply the inverse link to a predictor that includes the offset and log(exposure)."""
         return LINKS[self.link].invert(predictor)
 
+    def compute_variance(self, mean: FloatArray) -> FloatArray:
+        """Return the variance of a response of unit weight, at a dispersion of 1."""
+        match self.name:
+            case "binomial":
+                return mean * (1 - mean)
+            case "negative_binomial":
+                return mean + mean * mean / self.parameter
+        return mean ** {"gaussian": 0, "poisson": 1, "gamma": 2}.get(self.name, self.parameter)
+
     def apply_link(self, mean: Any) -> Any:
         return LINKS[self.link].apply(mean)
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from msgspec import Struct
 
-from fewround.columns.operations import get_float_values, get_range
+from fewround.columns.operations import get_float_values
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.selection import MAXIMUM_MAGNITUDE
@@ -25,7 +25,7 @@ from fewround.passes.group_totals import (
     compute_deviance,
     read_rows,
 )
-from fewround.passes.histograms import SCORE_BIN_COUNT, find_score_bins
+from fewround.passes.histograms import SCORE_BIN_COUNT, add_columns, find_score_bins
 from fewround.passes.review.impact_loops import (
     CAP_SIDES,
     CHANGE_EDGES,
@@ -104,7 +104,7 @@ class ImpactRangeRequest(DesignRequest[ImpactRanges], frozen=True):
         result.invalid_baseline_count += _count_invalid_rates(baseline_log_rates)
         if result.invalid_prediction_count or result.invalid_baseline_count:
             return
-        result.scores.responses.extend(*get_range(batch.response))
+        result.scores.add_roles(self.design, batch)
         if self.design.specification.family == "binomial":
             means = _compute_means(baseline_log_rates, batch.exposure)
             result.probabilities.extend(means.min(), means.max())
@@ -142,10 +142,13 @@ class ImpactRequest(GroupTotalsRequest, frozen=True, kw_only=True):
     has_deviance: bool = True
 
     def create_result(self) -> Any:
-        tables = tuple(create_totals(len(table)) for table in super().create_result().tables)
+        sums = super().create_result()
+        tables = tuple(create_totals(len(table)) for table in sums.tables)
         scores, baseline_scores, ratios = (create_totals(SCORE_BIN_COUNT) for _ in range(3))
         changes = create_totals((len(CHANGE_EDGES) + 1) * len(CAP_SIDES))
-        return ImpactTotals(GroupTotals(tables, scores), baseline_scores, ratios, changes)
+        return ImpactTotals(
+            replace(sums, tables=tables, scores=scores), baseline_scores, ratios, changes
+        )
 
     def add_batch(self, result: Any, batch: EncodedBatch) -> None:
         assert isinstance(result, ImpactTotals) and self.scoring
@@ -161,14 +164,21 @@ class ImpactRequest(GroupTotalsRequest, frozen=True, kw_only=True):
             rates = np.exp(log_rates[rows]), self.rebase_factor * np.exp(baseline_log_rates[rows])
             cells = fill_rows(totals, *_read_weighted_rows(batch, rows), *rates, self.cap or 0.0)
             add_totals(result.changes, cells, totals)
-            for table, values, bins in (
-                (evaluation.scores, scores[rows], score_bins),
+            add_totals(
+                evaluation.scores, bins := find_score_bins(scores[rows], *score_bins), totals
+            )
+            extras = self._add_extras(
+                evaluation, batch, rows, totals[: len(cells)], scores[rows], bins
+            )
+            for table, values, location in (
                 (result.baseline_scores, baseline_scores[rows], self.baseline_bins),
                 (result.ratios, log_rates[rows] - baseline_log_rates[rows], self.ratio_bins),
             ):
-                add_totals(table, find_score_bins(values, *bins), totals)
+                add_totals(table, find_score_bins(values, *location), totals)
             for index, indices in enumerate(self._iterate_cells(batch, rows, len(cells))):
                 add_totals(evaluation.tables[index], indices, totals)
+                if extras is not None:
+                    add_columns(evaluation.extras[index], indices, extras)
 
     def _compute_baseline_deviance(self, batch: EncodedBatch, log_rates: FloatArray) -> float:
         if self.rebase_factor != 1:

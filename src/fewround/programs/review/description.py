@@ -1,30 +1,31 @@
 """The program of `describe`: the schema, and one-way and two-way tables without a fit."""
 
 import itertools
-import math
-import re
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
 
 from fewround.columns.operations import TIME_KINDS, convert_to_labels
-from fewround.errors import RefusalError
 from fewround.expressions.nodes import list_columns, resolve_alternatives
-from fewround.expressions.syntax import STRING_OR_QUOTED_NAME
-from fewround.model.design.design import Design, Input, Roles
+from fewround.model.design.design import Design, Input, Roles, Variable
 from fewround.model.design.selection import list_role_inputs
 from fewround.model.formula.parser import parse_factor, parse_model, parse_where
 from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.passes.review.description import ColumnProfile, SchemaRequest
 from fewround.programs.binding.binding import rebind_design
 from fewround.programs.binding.column_types import bind_column_types
-from fewround.programs.review.metric_groups import merge_bands
-from fewround.programs.review.metrics import check_by_count, choose_groupings
+from fewround.programs.review.groupings import (
+    Axis,
+    check_by_count,
+    check_cell_count,
+    choose_bands,
+    choose_groupings,
+    split_axes,
+)
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.api import DescriptionSubmission
-from fewround.protocol.exchange import Program, Steps, run_exchange
+from fewround.protocol.exchange import Program, run_exchange
 from fewround.protocol.results import Manifest, create_manifest
 from fewround.protocol.selection_results import (
     Cell,
@@ -34,16 +35,7 @@ from fewround.protocol.selection_results import (
 )
 from fewround.protocol.specification import ModelSpecification
 
-MAXIMUM_CELL_COUNT = 100_000  # of all two-way tables
-
-# The gaussian family accepts any finite response.
 _EMPTY_MODEL = ModelSpecification(formula="")
-
-
-@dataclass(frozen=True, slots=True)
-class Axis:
-    index: int  # in `GroupTotalsRequest.tables`
-    labels: Sequence[Label]
 
 
 def describe_dataset(submission: DescriptionSubmission) -> Program:
@@ -53,8 +45,9 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
     tables = {text: split_axes(text, names) for text in submission.by}
     axis_names = list(dict.fromkeys(itertools.chain(*tables.values())))
     roles = _parse_roles(submission, names)
+    others = [_parse_input(text, submission, names) for text in submission.list_responses()[1:]]
     if tables:
-        inputs = filter(None, (*list_role_inputs(roles), roles.where))
+        inputs = filter(None, (*list_role_inputs(roles), roles.where, *others))
         expressions = [item.expression for item in inputs]
         expressions += [parse_factor(name, submission.model).expression for name in axis_names]
         used_names = set(list_columns(*expressions))
@@ -63,6 +56,7 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
     schema = yield from run_exchange("schema", SchemaRequest(roles, tuple(names)))
 
     design = Design(
+        # The gaussian family accepts any finite response.
         specification=(submission.model or _EMPTY_MODEL).create_in_scope("", family="gaussian"),
         factors=(),
         variables=(),
@@ -72,7 +66,13 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
     )
     where = roles.where.name if roles.where else None
     bandings, categorical = yield from choose_groupings(design, where, axis_names)
-    bound = yield from rebind_design(design, where, categorical)
+    responses = tuple(
+        Variable(
+            name=x.name, minimum=0.0, maximum=0.0, center=0.0, scale=1.0, expression=x.expression
+        )
+        for x in others
+    )
+    bound = yield from rebind_design(replace(design, variables=responses), where, categorical)
     design = replace(bound.design, variables=tuple(item.variable for item in bandings))
     axes = {item.name: Axis(index, item.levels) for index, item in enumerate(design.factors)}
     edges = tuple(item.edges for item in bandings)
@@ -84,7 +84,9 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
     check_cell_count(list(tables), table_axes)
     # The cells of any table add up to the overall totals. Without `by`, one table has no axes.
     indices = tuple(tuple(axis.index for axis in item) for item in table_axes) or ((),)
-    sums = (yield from run_exchange("tables", GroupTotalsRequest(design, edges, indices))).tables
+    design = replace(design, variables=(*bound.design.variables, *design.variables))
+    request = GroupTotalsRequest(design, edges, indices, summed_variable_count=len(others))
+    sums = (yield from run_exchange("tables", request)).list_tables()
     has_response = roles.response is not None
     total = _describe_cell((), sums[0].sum(axis=0), has_response)
     return DescriptionResult(
@@ -93,6 +95,9 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
         exposure=total.exposure,
         response=total.response,
         rate=total.rate,
+        response_names=submission.list_responses() if others else None,
+        responses=total.responses,
+        rates=total.rates,
         columns=list(map(_describe_column, names, schema.columns)),
         tables=[
             DescriptionTable(name=name, axes=tables[name], cells=_list_cells(x, y, has_response))
@@ -102,31 +107,17 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
     )
 
 
-def split_axes(text: str, column_names: Collection[str]) -> list[str]:
-    """Split at each colon outside quotes and brackets, unless `text` is a column's name."""
-    if text in column_names:
-        return [text]
-    masked = STRING_OR_QUOTED_NAME.sub(lambda match: "_" * len(match[0]), text)
-    depth, starts = 0, [0]
-    for match in re.finditer(r"[][(){}:]", masked):
-        depth += (match[0] in "([{") - (match[0] in ")]}")
-        starts += [match.end()] if match[0] == ":" and not depth else []
-    axes = [text[start : stop - 1].strip() for start, stop in itertools.pairwise([*starts, 2**62])]
-    if len(axes) > 2 or not all(axes) or len(set(axes)) < len(axes):
-        message = f"`by` has {text!r}, but a table is by one column, or by two as in 'A:B'."
-        raise RefusalError("invalid_model", message, ["by"])
-    return axes
-
-
 def _parse_roles(submission: DescriptionSubmission, column_names: Collection[str]) -> Roles:
     """Return the roles of `submission.model`, overridden by the submission's own fields."""
     roles = parse_model(submission.model).roles if submission.model else Roles()
+    response = next(iter(submission.list_responses()), None)
+    texts = {"response": response, "exposure": submission.exposure, "weights": submission.weights}
     items = {}
-    for name in ("response", "exposure", "weights"):
-        item = getattr(roles, name)
-        if (text := getattr(submission, name)) is not None:
-            item = Input(text, parse_factor(text, submission.model).expression)
-        items[name] = item and Input(item.name, resolve_alternatives(item.expression, column_names))
+    for name in texts:
+        if (text := texts[name]) is not None:
+            items[name] = _parse_input(text, submission, column_names)
+        elif item := getattr(roles, name):
+            items[name] = Input(item.name, resolve_alternatives(item.expression, column_names))
     where = (
         roles.where if submission.where is None else parse_where(submission.where, submission.model)
     )
@@ -137,31 +128,8 @@ def _parse_roles(submission: DescriptionSubmission, column_names: Collection[str
     return replace(Roles(where=where), **items)
 
 
-def choose_bands(
-    design: Design, edges: tuple[FloatArray, ...]
-) -> Steps[tuple[tuple[FloatArray, ...], list[list[Label]]]]:
-    """Return the edges and the labels of bands of similar exposure, from the fine `edges`."""
-    sums = yield from run_exchange("bands", GroupTotalsRequest(replace(design, factors=()), edges))
-    merged_edges: list[FloatArray] = []
-    labels: list[list[Label]] = []
-    for variable, totals, fine_edges in zip(design.variables, sums.tables, edges, strict=True):
-        bands = [
-            x for x in merge_bands(totals, fine_edges, variable.minimum) if x.lower is not None
-        ]
-        merged_edges.append(np.array([band.lower for band in bands[1:]], np.float64))
-        labels.append([*(band.label for band in bands), "(null)"])
-    return tuple(merged_edges), labels
-
-
-def check_cell_count(names: Sequence[str], tables: Sequence[Sequence[Axis]]) -> None:
-    counts = [math.prod(len(x.labels) for x in axes) * (len(axes) > 1) for axes in tables]
-    if sum(counts) > MAXIMUM_CELL_COUNT:
-        largest = names[counts.index(max(counts))]
-        message = (
-            f"The two-way tables have {sum(counts):,} cells, and the limit is"
-            f" {MAXIMUM_CELL_COUNT:,}. Combine the levels of {largest} with group() or cut()."
-        )
-        raise RefusalError("limit_exceeded", message, [largest])
+def _parse_input(text: str, submission: DescriptionSubmission, names: Collection[str]) -> Input:
+    return Input(text, resolve_alternatives(parse_factor(text, submission.model).expression, names))
 
 
 def _list_cells(axes: Sequence[Axis], sums: FloatArray, has_response: bool) -> list[Cell]:
@@ -170,13 +138,16 @@ def _list_cells(axes: Sequence[Axis], sums: FloatArray, has_response: bool) -> l
 
 
 def _describe_cell(labels: Sequence[Label], totals: FloatArray, has_response: bool) -> Cell:
-    row_count, exposure, response, _ = totals.tolist()
+    row_count, exposure, response, _, *others = totals.tolist()
+    responses = [response, *others] if others else None
     return Cell(
         labels=list(labels),
         row_count=round(row_count),
         exposure=exposure,
         response=response if has_response else None,
         rate=response / exposure if has_response and exposure else None,
+        responses=responses,
+        rates=responses and [value / exposure if exposure else None for value in responses],
     )
 
 

@@ -1,7 +1,6 @@
 """The program of an impact analysis: an evaluation that also compares each row with a baseline."""
 
 import dataclasses
-import itertools
 import math
 import shlex
 from collections.abc import Sequence
@@ -12,11 +11,9 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.model.average_levels import find_open_factors
-from fewround.model.design.design import Design, Roles
+from fewround.model.design.design import Design
 from fewround.model.formula.parser import parse_factor
-from fewround.passes.group_totals import Scoring
 from fewround.passes.histograms import TOTAL_NAMES
-from fewround.passes.review.description import SchemaRequest
 from fewround.passes.review.impact import (
     ImpactRangeRequest,
     ImpactRanges,
@@ -38,14 +35,17 @@ from fewround.programs.review.change_histograms import (
     describe_impact_group,
     list_change_bands,
 )
-from fewround.programs.review.description import Axis, check_cell_count, choose_bands, split_axes
+from fewround.programs.review.groupings import (
+    TablePlan,
+    check_by_count,
+    choose_all_groupings,
+    plan_tables,
+)
 from fewround.programs.review.merged_designs import split_terms
 from fewround.programs.review.metric_groups import BAND_COUNT, compute_gini, merge_bins
 from fewround.programs.review.metrics import (
-    Banding,
     EvaluatedModel,
-    check_by_count,
-    choose_groupings,
+    create_scoring,
     load_evaluated_model,
     locate_scores,
     summarize_evaluation,
@@ -73,18 +73,6 @@ class ImpactOptions:
     cap: float | None = None
 
 
-@dataclass(frozen=True, slots=True)
-class _Groupings:
-    """The inputs that follow the models' own: those of one-way tables, then those of two-way."""
-
-    bandings: list[Banding]
-    factors: list[str]
-    one_way_texts: list[str]
-    pairs: dict[str, list[str]]  # by each two-way entry of `by`, its axes
-    pair_bandings: list[Banding]
-    pair_factors: list[str]
-
-
 def analyze_impact(
     fit: SavedFit,
     where: str | None,
@@ -93,16 +81,16 @@ def analyze_impact(
     premium_options: PremiumOptions | None,
     options: ImpactOptions,
 ) -> Program:
-    """Return the result of `evaluate_fit` with `impact`. `by` may have two-way entries."""
+    """Return the result of `evaluate_fit` with `impact`."""
     check_by_count(by)
     model = yield from load_evaluated_model(fit, where, holdout, premium_options)
     bound_baseline, sources = yield from _bind_baseline(model, premium_options, options)
     merged = bound_baseline.design
-    groupings = yield from _choose_groupings(merged, sources, model.where, by)
+    groupings = yield from choose_all_groupings(merged, sources, model.where, by)
     bound = yield from rebind_design(
         replace(merged, variables=(*merged.variables, *bound_baseline.variables)),
         model.where,
-        [*groupings.factors, *(_rename_factor(text, merged) for text in groupings.pair_factors)],
+        groupings.list_extra_factors(merged),
         open_indices=find_open_factors(merged, sources),
     )
     scored = replace(bound.design, factors=bound.design.factors[: len(merged.factors)])
@@ -113,23 +101,18 @@ def analyze_impact(
     ranges = yield from run_exchange("scores", request)
     _check_positive_means(ranges, model.where, bound_baseline)
 
-    design = replace(design, factors=bound.design.factors)
-    pair_edges, pair_axes = yield from _choose_pair_axes(design, groupings)
-    bandings = (*groupings.bandings, *groupings.pair_bandings)
-    design = replace(design, variables=(*design.variables, *(item.variable for item in bandings)))
+    plan = yield from plan_tables(replace(design, factors=bound.design.factors), groupings)
+    design = plan.design
     if baseline.design:
         inputs = {"factors": design.factors, "variables": design.variables}
         baseline = replace(baseline, design=replace(baseline.design, **inputs))
-    factor_count = len(merged.factors) + len(groupings.factors)
-    band_axes = range(len(design.factors), len(design.factors) + len(groupings.bandings))
-    one_way = [(axis,) for axis in (*range(factor_count), *band_axes)]
     rebase_factor = ranges.expected / ranges.baseline if options.rebases else 1.0
     center, scale = locate_scores(ranges.log_ratios)
     totals_request = ImpactRequest(
         design,
-        (*(item.edges for item in groupings.bandings), *pair_edges),
-        (*one_way, *(tuple(axis.index for axis in axes) for axes in pair_axes)),
-        Scoring(model.estimate, *locate_scores(ranges.scores), model.premium is not None),
+        plan.edges,
+        plan.tables,
+        create_scoring(model, ranges.scores),
         link=model.link,
         baseline=baseline,
         baseline_bins=locate_scores(ranges.baseline_scores),
@@ -141,14 +124,11 @@ def analyze_impact(
     totals = yield from run_exchange("impact", totals_request)
     assert isinstance(totals, ImpactTotals)
 
-    tabulated = dataclasses.replace(
-        bound, design=replace(design, factors=design.factors[:factor_count])
-    )
     sums, width = totals.evaluation, len(TOTAL_NAMES)
-    tables = tuple(table[:, :width] for table in sums.tables[: len(one_way)])
+    tables = tuple(table[:, :width] for table in sums.tables)
     sums = dataclasses.replace(sums, tables=tables, scores=sums.scores[:, :width])
-    result = summarize_evaluation(model, tabulated, groupings.bandings, ranges.scores, sums)
-    segments = _list_segments(result, tabulated.design, groupings, pair_axes, totals, options)
+    result = summarize_evaluation(model, bound, plan, ranges.scores, sums)
+    segments = _list_segments(result, plan, totals, options)
     impact = _describe_impact(result, totals_request, ranges, totals, segments)
     return replace(result, impact=_describe_baseline(impact, bound_baseline, options))
 
@@ -170,64 +150,6 @@ def _bind_baseline(
         raise RefusalError(reason.code, f"Baseline: {reason.message}", reason.terms) from None
     baseline = yield from bind_fit_baseline(model, other, options.unit)
     return baseline, [*model.sources, *other.sources]
-
-
-def _choose_groupings(
-    design: Design, sources: Sequence[Design], where: str | None, by: Sequence[str]
-) -> Steps[_Groupings]:
-    column_names: set[str] = set()
-    if any(":" in text for text in by):
-        column_names = set((yield from run_exchange("names", SchemaRequest(Roles(), ()))).positions)
-    tables = {text: split_axes(text, column_names) for text in by}
-    one_way = [axes[0] for axes in tables.values() if len(axes) == 1]
-    pairs = {text: axes for text, axes in tables.items() if len(axes) == 2}
-    terms = {
-        key: text for item in sources for key, text in (item.specification.terms or {}).items()
-    }
-    named = replace(design, specification=replace(design.specification, terms=terms))
-    bandings, factors = yield from choose_groupings(named, where, one_way)
-    axis_texts = list(dict.fromkeys(itertools.chain(*pairs.values())))
-    empty = replace(design, factors=(), variables=())
-    pair_bandings, pair_factors = yield from choose_groupings(empty, where, axis_texts)
-    return _Groupings(bandings, factors, one_way, pairs, pair_bandings, pair_factors)
-
-
-def _rename_factor(text: str, design: Design) -> str:
-    """Return an equivalent of `text` that is not the name of another factor, as of a named term."""
-    expression = parse_factor(text, design.specification).expression
-    is_taken = any(item.name == text and item.expression != expression for item in design.factors)
-    function = "" if text.replace(" ", "").startswith("C(") else "I"
-    return f"{function}({text})" if is_taken else text
-
-
-def _choose_pair_axes(
-    design: Design, groupings: _Groupings
-) -> Steps[tuple[tuple[FloatArray, ...], list[list[Axis]]]]:
-    """Return the edges of `groupings.pair_bandings`, and the axes of each two-way table."""
-    axes, first_index = {}, len(design.factors) - len(groupings.pair_factors)
-    for index, text in enumerate(groupings.pair_factors, first_index):
-        axes[text] = Axis(index, design.factors[index].levels)
-    edges = tuple(item.edges for item in groupings.pair_bandings)
-    if edges:
-        variables = tuple(item.variable for item in groupings.pair_bandings)
-        edges, labels = yield from choose_bands(
-            replace(design, variables=variables, terms=()), edges
-        )
-        first_index = len(design.factors) + len(groupings.bandings)
-        for index, variable in enumerate(variables):
-            axes[variable.name] = Axis(first_index + index, labels[index])
-    by_expression = {
-        parse_factor(text, design.specification).expression: axis for text, axis in axes.items()
-    }
-    tables = [
-        [
-            axes.get(text) or by_expression[parse_factor(text, design.specification).expression]
-            for text in texts
-        ]
-        for texts in groupings.pairs.values()
-    ]
-    check_cell_count(list(groupings.pairs), tables)
-    return edges, tables
 
 
 def _check_positive_means(ranges: ImpactRanges, where: str | None, baseline: BoundBaseline) -> None:
@@ -252,19 +174,17 @@ def _check_positive_means(ranges: ImpactRanges, where: str | None, baseline: Bou
 
 def _list_segments(
     result: EvaluationResult,
-    design: Design,
-    groupings: _Groupings,
-    pair_axes: Sequence[Sequence[Axis]],
+    plan: TablePlan,
     totals: ImpactTotals,
     options: ImpactOptions,
 ) -> list[SegmentTable]:
     """Return a table for each of `result.tables`, with its groups, and then the two-way tables."""
-    sums = totals.evaluation.tables
+    sums, design, groupings = totals.evaluation.tables, plan.design, plan.groupings
     has_cap, segments = options.cap is not None, []
     requested = {
         parse_factor(text, design.specification).expression for text in groupings.one_way_texts
     }
-    expressions = [factor.expression for factor in design.factors]
+    expressions = [factor.expression for factor in plan.one_way_factors]
     expressions += [item.variable.expression for item in groupings.bandings]
     for table, expression, rows in zip(result.tables, expressions, sums, strict=False):
         groups = [
@@ -277,11 +197,8 @@ def _list_segments(
                 name=table.name, axes=[table.name], is_requested=is_requested, groups=groups
             )
         )
-    for (name, texts), axes, rows in zip(
-        groupings.pairs.items(), pair_axes, sums[len(result.tables) :], strict=True
-    ):
-        cells = zip(itertools.product(*(axis.labels for axis in axes)), rows, strict=True)
-        groups = [describe_impact_group(labels, row, has_cap) for labels, row in cells if row[0]]
+    for name, texts, cells in plan.iterate_pairs(sums):
+        groups = [describe_impact_group(labels, row, has_cap) for labels, row in cells]
         segments.append(SegmentTable(name=name, axes=texts, is_requested=True, groups=groups))
     return segments
 

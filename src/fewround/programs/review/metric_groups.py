@@ -1,15 +1,19 @@
 """Computes bands, lift groups and the Gini coefficient from the workers' histograms.
 
-`totals` has one row per bin, in ascending order, and the columns `TOTAL_NAMES`.
+`totals` has one row per bin, in ascending order, and the columns `TOTAL_NAMES`. A further column
+has the variance of the actual total at unit dispersion, unless that is the expected total.
 """
 
 import math
+from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 
 from fewround.passes.histograms import EDGE_COUNT
+from fewround.programs.review.ratio_intervals import RatioIntervals
 from fewround.protocol.aggregate import FloatArray, Label
-from fewround.protocol.results import Group, Histogram
+from fewround.protocol.results import Group, Histogram, TwoWayCell
 
 BAND_COUNT = 12
 LIFT_GROUP_COUNT = 10
@@ -18,17 +22,33 @@ _DECADE_COUNT = 10
 _MANTISSAS = (1, 1.5, 2, 3, 4, 5, 7)
 
 
-def describe_group(label: Label, totals: FloatArray, lower: float | None = None) -> Group:
-    row_count, exposure, actual, expected = totals.tolist()
-    return Group(
-        label=label,
-        row_count=round(row_count),
-        exposure=exposure,
-        actual=actual,
-        expected=expected,
-        ratio=actual / expected if expected else None,
-        lower=lower,
-    )
+def describe_group(
+    label: Label,
+    totals: FloatArray,
+    intervals: RatioIntervals | None = None,
+    lower: float | None = None,
+) -> Group:
+    return Group(label=label, lower=lower, **_describe_totals(totals, intervals))
+
+
+def describe_cell(
+    labels: Sequence[Label], totals: FloatArray, intervals: RatioIntervals | None
+) -> TwoWayCell:
+    return TwoWayCell(labels=list(labels), **_describe_totals(totals, intervals))
+
+
+def _describe_totals(totals: FloatArray, intervals: RatioIntervals | None) -> dict[str, Any]:
+    row_count, exposure, actual, expected, *variance = totals.tolist()
+    ends = intervals and intervals.compute_interval(actual, expected, *variance or [expected])
+    return {
+        "row_count": round(row_count),
+        "exposure": exposure,
+        "actual": actual,
+        "expected": expected,
+        "ratio": actual / expected if expected else None,
+        "ratio_lower": ends and ends[0],
+        "ratio_upper": ends and ends[1],
+    }
 
 
 def choose_edges(minimum: float, maximum: float, is_integer: bool) -> FloatArray:
@@ -55,16 +75,20 @@ def choose_edges(minimum: float, maximum: float, is_integer: bool) -> FloatArray
     return np.pad(np.array(inner, np.float64), (0, EDGE_COUNT - len(inner)), mode="edge")
 
 
-def merge_bands(totals: FloatArray, edges: FloatArray, minimum: float) -> list[Group]:
+def merge_bands(
+    totals: FloatArray, edges: FloatArray, minimum: float, intervals: RatioIntervals | None = None
+) -> list[Group]:
     """Return up to `BAND_COUNT` bands of similar exposure, and then the null rows, the last bin."""
     starts, sums = merge_bins(totals[:-1], BAND_COUNT)
     lower_edges = [minimum, *(float(edges[start - 1]) for start in starts[1:])]
     limits = ["-inf", *(f"{edge:.15g}" for edge in lower_edges[1:]), "inf"]
     groups = [
-        describe_group(f"[{limits[index]}, {limits[index + 1]})", row, lower_edges[index])
+        describe_group(
+            f"[{limits[index]}, {limits[index + 1]})", row, intervals, lower_edges[index]
+        )
         for index, row in enumerate(sums)
     ]
-    return groups + ([describe_group("(null)", totals[-1])] if totals[-1, 0] else [])
+    return groups + ([describe_group("(null)", totals[-1], intervals)] if totals[-1, 0] else [])
 
 
 def describe_histogram(
@@ -83,10 +107,10 @@ def describe_histogram(
     )
 
 
-def compute_lift(totals: FloatArray) -> list[Group]:
+def compute_lift(totals: FloatArray, intervals: RatioIntervals | None) -> list[Group]:
     """Return up to `LIFT_GROUP_COUNT` groups of similar exposure, from the lowest score up."""
     _, sums = merge_bins(totals, LIFT_GROUP_COUNT)
-    return [describe_group(number, row) for number, row in enumerate(sums, 1)]
+    return [describe_group(number, row, intervals) for number, row in enumerate(sums, 1)]
 
 
 def compute_gini(totals: FloatArray) -> tuple[float, float]:
@@ -98,6 +122,17 @@ def compute_gini(totals: FloatArray) -> tuple[float, float]:
     """
     exposure, actual = (totals[:, column] / totals[:, column].sum() for column in (1, 2))
     return float(1 - exposure @ (2 * actual.cumsum() - actual)), float(exposure @ actual)
+
+
+def compute_auc(outcomes: FloatArray) -> tuple[float | None, float | None]:
+    """Return the AUC with each bin as a tie, and a bound on the error from that.
+
+    `outcomes` has the successes and the failures of each bin. Both are None if one never occurs.
+    """
+    if not (totals := outcomes.sum(axis=0)).all():
+        return None, None
+    successes, failures = (outcomes / totals).T
+    return float(successes @ (failures.cumsum() - failures / 2)), float(successes @ failures / 2)
 
 
 def merge_bins(totals: FloatArray, group_count: int) -> tuple[list[int], FloatArray]:

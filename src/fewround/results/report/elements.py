@@ -40,6 +40,21 @@ class Table:
 
 
 @dataclass(frozen=True)
+class MatrixCell:
+    text: str
+    detail: str  # a second line
+    title: str
+    shade: float  # from -1 to 1, as in a `MapChart`; 0 is none
+
+
+@dataclass(frozen=True)
+class Matrix:
+    corner: str
+    column_labels: Sequence[str]
+    rows: Sequence[tuple[str, Sequence[MatrixCell | None]]]  # each with its label
+
+
+@dataclass(frozen=True)
 class Card:
     title: str
     table: Table | None = None  # on a screen, collapsed if there is a line chart
@@ -49,11 +64,13 @@ class Card:
     note: str = ""
     is_wide: bool = False
     map_chart: MapChart | None = None
+    matrix: Matrix | None = None
     ranges: Sequence[tuple[str, Table]] = ()  # the collapsed parts of a long table, with titles
 
     @property
     def is_long(self) -> bool:
-        return self.table is not None and len(self.table.rows) > _LONG_ROW_COUNT
+        content = self.table or self.matrix
+        return content is not None and len(content.rows) > _LONG_ROW_COUNT
 
     def choose_width(self) -> str:
         """Return the CSS class that keeps the table's columns side by side on a desktop, if any.

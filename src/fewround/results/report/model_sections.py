@@ -12,6 +12,7 @@ from fewround.results.effects import has_fitted_rows
 from fewround.results.inference_text import get_interval_name
 from fewround.results.premium_text import describe_pure_premium
 from fewround.results.report.charts import (
+    Scale,
     Series,
     create_level_chart,
     create_line_chart,
@@ -25,6 +26,7 @@ from fewround.results.report.effect_sections import (
     is_ordered,
 )
 from fewround.results.report.elements import Card, Section, Table, create_table, format_p_value
+from fewround.results.report.two_way_cards import describe_two_way_table
 from fewround.results.report.validation_section import format_score
 from fewround.results.row_overlap import count_fitted_rows, has_same_files
 from fewround.results.summary_tables import (
@@ -113,11 +115,12 @@ def _describe_evaluation(fit: FitResult, evaluation: EvaluationResult, anchor: s
         "Actual / expected": format_ratio(evaluation.ratio),
         **format_score("", evaluation),
         "Gini": format_ratio(evaluation.gini),
-    }
+    } | ({} if evaluation.auc is None else {"AUC": format_ratio(evaluation.auc)})
     lift = _describe_groups(
         fit, evaluation, "Group, from the lowest predicted rate", evaluation.lift
     )
     cards = [replace(lift, title="Lift", note="groups of similar size")]
+    cards += map(describe_two_way_table, evaluation.two_way_tables or ())
     for table in sorted(evaluation.tables, key=lambda table: table.is_in_model):
         groups, notes = table.groups, [] if table.is_in_model else ["not in the model"]
         if len(groups) > MAXIMUM_LISTED_ROW_COUNT:
@@ -167,6 +170,7 @@ def _describe_groups(
     columns = {"label": shared["label"]} | {x.name: Column(x.name, x.values, "g") for x in series}
     columns |= {key: shared[key] for key in ("expected", "actual")}
     columns["ratio"] = msgspec.structs.replace(shared["ratio"], title="Actual / expected")
+    columns |= {"interval": shared["interval"]} if "interval" in shared else {}
     columns["exposure"] = Column(exposure_name, exposures, "g")
     card = Card(name, create_table(columns), is_wide=True)
     response = fit.design["roles"]["response"]["name"]
@@ -174,6 +178,7 @@ def _describe_groups(
     has_exposure = exposure_name == "Exposure"
     title = f"{response} per unit of exposure" if has_exposure else f"Mean of {response}"
     scale = create_value_scale(title, series, None)
+    series[1] = replace(series[1], intervals=[_get_rate_interval(x, scale) for x in groups])
     if not is_numeric(labels):
         return replace(card, level_chart=create_level_chart(scale, series, sizes=exposures))
     chart = create_line_chart(name, labels, scale, series, bars=Series(exposure_name, exposures))
@@ -182,6 +187,15 @@ def _describe_groups(
 
 def _get_rate(group: Group, key: str) -> float | None:
     return float(getattr(group, key)) / group.exposure if group.exposure else None
+
+
+def _get_rate_interval(group: Group, scale: Scale) -> tuple[float, float] | None:
+    """Return that of the actual rate within `scale`, which a sparse group must not widen."""
+    rate = _get_rate(group, "expected")
+    if rate is None or group.ratio_lower is None or group.ratio_upper is None:
+        return None
+    ends = rate * group.ratio_lower, rate * group.ratio_upper
+    return max(min(ends), scale.low), min(max(ends), scale.high)
 
 
 def format_ratio(value: float | None) -> str:

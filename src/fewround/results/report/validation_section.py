@@ -23,6 +23,7 @@ def list_validation_figures(fit: FitResult) -> dict[str, str]:
         figures |= format_score("Holdout ", holdout)
         figures["Holdout actual/expected"] = format_number(holdout.ratio)
         figures["Holdout Gini"] = format_number(holdout.gini)
+        figures |= {} if holdout.auc is None else {"Holdout AUC": format_number(holdout.auc)}
     if validation := fit.cross_validation:
         figures |= format_score("Cross-validated ", validation)
     return figures
