@@ -72,7 +72,8 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Probit, cloglog and the estimated shape](links-and-shape.md) | Current |
 | [The dispersion in the log-likelihood](likelihood-dispersion.md) | Current |
 | [Rows with zero weight or exposure in the degrees of freedom](degrees-of-freedom.md) | Current |
-| [Penalties, credibility and monotonic terms](penalties.md) | Current |
+| [Penalties, credibility and monotonic terms](penalties.md) | Current, except that [Errors and tests of the model that is filed](term-tests.md) gives constrained models standard errors |
+| [An estimated Tweedie power](power.md) | Current |
 | [Fused terms](fused-terms.md) | Current |
 | [Clustered errors without moving clusters](sandwich.md) | Current |
 
@@ -81,6 +82,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | Decision | State |
 |---|---|
 | [Term tests, cross-validation and penalty paths](selection.md) | Current |
+| [Errors and tests of the model that is filed](term-tests.md) | Current |
 | [Review: the dense check, evaluation without sorting, and offline verification](review.md) | Current |
 | [The report: effects from the design, and charts in percentages](report.md) | Current |
 | [Impact analysis](impact-analysis.md) | Current |

@@ -120,6 +120,13 @@ def test_tied_levels_have_no_shift_in_a_comparison():
         assert shifts.abs().max() < 50
 
 
+def test_comparison_lists_a_coefficient_that_left_its_bound_first():
+    first = fit_frame("poisson", "bounded(area, upper=0.3) + age")
+    page = first.render_comparison(fit_frame("poisson", "area + age + log(density)"))
+    table = page[page.index('<section id="coefficients">') :]
+    assert table.index("[T.D]") < min(table.index("[T.B]"), table.index("Intercept"))
+
+
 def test_wrong_error_fails_the_recomputation():
     fit = fit_frame("poisson", "decreasing(C(band))")
     assert any(

@@ -89,12 +89,27 @@ def test_estimated_strengths_stay_fixed():
     strengths = [values[0] for values in fit.result.penalty.get_strengths().values()]
     fixed = fit_frame("C(area, credibility={}) + s(age, strength={}) + fuel".format(*strengths))
     actual, expected = (fewround.terms(x, POLICIES).terms for x in (fit, fixed))
-    assert actual.to_numpy()[:, :4] == pytest.approx(expected.to_numpy()[:, :4], rel=1e-3)
+    for key in ("statistic", "effective_degrees_of_freedom"):
+        assert list(actual[key]) == pytest.approx(list(expected[key]), rel=1e-3, nan_ok=True)
+    assert actual.p_value.iloc[0] == pytest.approx(expected.p_value.iloc[0], rel=0.05, abs=0)
     wald = next(test for test in fit.result.term_tests if test.term == "fuel")
     assert actual.statistic["fuel"] == pytest.approx(wald.statistic, rel=5e-3)
     program = compute_term_changes(replace(extract_saved_fit(fit.result), strengths={}), ())
     with pytest.raises(RefusalError, match="its `penalty` is not that of its design"):
         run_program(program, split_frame(POLICIES))
+
+
+def test_estimated_smoothness_raises_the_p_value():
+    is_raised = (abs(POLICIES.policy % 50 - 25) < 10) & (POLICIES.policy % 19 == 0)
+    frame = POLICIES.assign(claims=POLICIES.claims + is_raised)
+    fit = fit_frame("s(discount) + s(policy % 50)", frame=frame)
+    strengths = [values[0] for values in fit.result.penalty.get_strengths().values()]
+    fixed = fit_frame(
+        "s(discount, strength={}) + s(policy % 50, strength={})".format(*strengths), frame=frame
+    )
+    actual, expected = (fewround.terms(x, frame).terms.iloc[1] for x in (fit, fixed))
+    assert actual.effective_degrees_of_freedom > 1.5
+    assert actual.p_value > 1.2 * expected.p_value
 
 
 def test_chosen_groups_and_bounds_without_zero_have_no_test():

@@ -39,6 +39,7 @@ class DevianceChange:
     error: float | None = None  # None for the estimate of a score test
     # Of a shrunk term without an effect, `value` is the dispersion times Σ weights z².
     weights: FloatArray | None = None
+    effective_dimension: float | None = None  # of a shrunk term
     has_test: bool = True
 
 
@@ -67,29 +68,34 @@ def drop_terms(
         submodels = {name: _create_submodel(objective, indices[name]) for name in batch}
         for name, value, error in (yield from _fit_submodels(full, submodels, dispersion)):
             change = DevianceChange(name, value, len(indices[name]), error)
-            changes.append(_condition_on_face(change, terms[name], indices[name], face))
+            changes.append(
+                _condition_on_face(change, terms[name], indices[name], face) if face else change
+            )
     return changes
 
 
 def _condition_on_face(
-    change: DevianceChange, term: Term, indices: Sequence[int], face: Face | None
+    change: DevianceChange, term: Term, indices: Sequence[int], face: Face
 ) -> DevianceChange:
     """Return `change` with the distribution that it has if `term` has no effect.
 
     Given its face, that of a monotonic term is χ² with the face's dimension. That of a bounded term
     is at most the unconstrained one. The groups of a fused term were chosen to maximize it.
     """
-    if face is None:
+    dimension = face.count_dimensions(indices)
+    change = replace(
+        change, dimension=len(indices) if term.bounds else dimension, has_test=not term.fusion
+    )
+    if not (penalty := face.penalty.matrix[np.ix_(indices, indices)]).any():
         return change
-    dimension, weights = face.count_dimensions(indices), None
-    if (penalty := face.penalty.matrix[np.ix_(indices, indices)]).any():
-        root = face.compute_term_root(indices)
-        weights = 1 - np.linalg.eigvalsh(root.T @ penalty @ root)
-        weights = weights[weights > _NEGLIGIBLE_WEIGHT]
-        if term.bounds:  # no weight exceeds 1
-            weights = np.append(weights, np.ones(len(indices) - dimension))
-    dimension = len(indices) if term.bounds else dimension
-    return replace(change, dimension=dimension, weights=weights, has_test=not term.fusion)
+    root = face.compute_term_root(indices)
+    shares = 1 - np.linalg.eigvalsh(root.T @ penalty @ root)
+    weights = shares[shares > _NEGLIGIBLE_WEIGHT]
+    is_estimated = term.smoothing is not None and term.smoothing.strengths is None
+    if is_estimated and not penalty.diagonal().all():  # the rows chose the weights beside a line
+        weights = weights * (2 - weights)
+    weights = np.append(weights, np.ones(change.dimension - dimension))  # no weight exceeds 1
+    return replace(change, weights=weights, effective_dimension=max(float(shares.sum()), 0.0))
 
 
 def _create_submodel(objective: Objective, indices: Sequence[int]) -> Objective:

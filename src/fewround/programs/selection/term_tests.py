@@ -128,7 +128,7 @@ def _describe_change(change: DevianceChange, dispersion: float, has_test: bool) 
         term=change.term,
         deviance_change=change.value,
         degrees_of_freedom=change.dimension,
-        effective_degrees_of_freedom=None if change.weights is None else float(weights.sum()),
+        effective_degrees_of_freedom=change.effective_dimension,
         p_value=p_value,
         statistic=statistic,
         deviance_change_error_bound=change.error,

@@ -72,6 +72,8 @@ def describe_terms(fit: FitResult) -> Section:
     note = "Each test is of the hypothesis that all coefficients of a term are zero."
     if not rows:
         cards, note = [], "The penalty leaves no valid test of a term."
+    if fit.covariance and fit.penalty and fit.penalty.get_strengths() and not fit.wide:
+        note += " `fewround terms` tests the shrunk terms."
     if merged:
         header = ["Factor", "Level", "Merged into", "Reason", "Rows", "Exposure"]
         cards.append(Card("Merged levels", Table(header, merged, 4)))
