@@ -228,7 +228,7 @@ def test_command_checks_page_checksums(policies, run_predict, tmp_path):
 
 @pytest.mark.parametrize("output", ["out.csv", "out.parquet"])
 def test_command_streams_parquet(policies, frequency, run_predict, monkeypatch, tmp_path, output):
-    monkeypatch.setattr("fewround.cli.predict_command.BATCH_ROW_COUNT", 100)
+    monkeypatch.setattr("fewround.cli.local_scoring.BATCH_ROW_COUNT", 100)
     rows = policies[:250].astype({"area": "category"})
     rows.to_parquet("in.parquet")
     run_predict("in.parquet", "--output", output)
@@ -261,7 +261,7 @@ def test_padded_labels_in_csv_do_not_take_the_fallback(policies, run_predict):
 
 @pytest.mark.usefixtures("run_predict")
 def test_command_counts_the_rows_that_use_a_fallback(policies, monkeypatch, capsys):
-    monkeypatch.setattr("fewround.cli.predict_command.BATCH_ROW_COUNT", 2)
+    monkeypatch.setattr("fewround.cli.local_scoring.BATCH_ROW_COUNT", 2)
     terms = (
         "C(area, fallback='B') + C(power, fallback=5, missing='none') + C(code, fallback='10')"
         " + fuel"

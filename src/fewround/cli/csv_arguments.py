@@ -1,12 +1,17 @@
 """The options of commands that read a user's CSV file."""
 
+from __future__ import annotations
+
 import argparse
 import re
 from datetime import UTC, datetime
 
+from fewround import TYPE_CHECKING
 from fewround.cli.arguments import parse_count
 from fewround.client.text import format_count
-from fewround.tabular.csv_cells import CsvFormat
+
+if TYPE_CHECKING:
+    from fewround.tabular.csv_cells import CsvFormat
 
 SAMPLE_TIME = datetime(2024, 11, 23, 13, 45, 56, tzinfo=UTC)
 
@@ -88,6 +93,8 @@ def parse_date_format(argument: str) -> tuple[str, str]:
 
 
 def create_csv_format(arguments: argparse.Namespace) -> CsvFormat:
+    from fewround.tabular.csv_cells import CsvFormat  # imports Arrow
+
     return CsvFormat(
         encoding=arguments.encoding,
         delimiter=arguments.delimiter,

@@ -7,6 +7,7 @@ from decimal import Decimal
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import pytest
 
 import fewround
@@ -97,6 +98,13 @@ def test_options_select_rows_and_columns(cluster, fit):
     assert output.column_names == result["columns"] == ["policy", "net premium"]
     assert output["policy"].equals(rows["policy"])
     assert output["net premium"].to_numpy() == pytest.approx(fit.predict(rows), rel=1e-13)
+
+
+def test_file_has_no_label_of_an_excluded_row(cluster, fit):
+    result = cluster.client.predict(fit, output_dataset="east", where="region == 'east'")
+    for entry in result["outputs"]:
+        regions = pq.read_table(entry["directory"], read_dictionary=["region"])["region"]
+        assert {x for chunk in regions.chunks for x in chunk.dictionary.to_pylist()} == {"east"}
 
 
 def test_files_have_one_schema_that_keeps_every_value(cluster):

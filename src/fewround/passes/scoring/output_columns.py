@@ -15,6 +15,7 @@ from fewround.errors import RefusalError
 from fewround.model.design.column_types import convert_to_type
 from fewround.model.design.stored_types import ConversionError
 from fewround.passes.contract import ColumnRequest
+from fewround.passes.scoring.part_writer import TEXT_TYPE
 from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.schema import ColumnType
@@ -51,13 +52,18 @@ class OutputColumn(Struct, frozen=True):
         return None if is_entirely_null(column) else column
 
     def create_array(self, batch: Batch) -> pa.Array:
+        """Return the rows with the type of `create_field`, or `TEXT_TYPE` for text."""
         arrow_type = self.create_field().type
         if (column := self.read_column(batch)) is None:
-            return pa.nulls(batch.row_count, arrow_type)
+            return pa.nulls(batch.row_count, TEXT_TYPE if arrow_type == pa.string() else arrow_type)
         if arrow_type == pa.string():
             column = column if column.kind == "string" else format_decimals(column)
-            indices = _wrap_numbers(column.values, column, pa.from_numpy_dtype(column.values.dtype))
-            return pa.array(get_entries(column).tolist(), arrow_type).take(indices)
+            indices = _wrap_numbers(column.values.astype(np.int32), column, pa.int32())
+            labels = pa.array(get_entries(column).tolist(), arrow_type)
+            if not column.is_dictionary_exact:  # a file must not have the labels of other rows
+                used = indices.dictionary_encode()
+                indices, labels = used.indices, labels.take(used.dictionary)
+            return pa.DictionaryArray.from_arrays(indices, labels, safe=False)
         values = get_values(column)
         if arrow_type == pa.bool_():
             return _wrap_numbers(values.astype(np.uint8), column, pa.uint8()).cast(arrow_type)

@@ -2,6 +2,7 @@
 
 import os
 import secrets
+from base64 import b64encode
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -12,6 +13,7 @@ import pyarrow.parquet as pq
 from fewround.protocol.outputs import OutputFile
 
 STAGED_SUFFIX = ".tmp"  # so that no search for Parquet files finds a lost attempt
+TEXT_TYPE = pa.dictionary(pa.int32(), pa.string())  # in memory; readers get plain text
 _MINIMUM_GROUP_ROW_COUNT = 2**16
 _MAXIMUM_FILE_ROW_COUNT = 2**24
 
@@ -19,7 +21,10 @@ _MAXIMUM_FILE_ROW_COUNT = 2**24
 class PartWriter:
     def __init__(self, directory: Path, schema: pa.Schema) -> None:
         self.files: list[OutputFile] = []
-        self._directory, self._schema = directory, schema
+        self._directory, self._file_schema = directory, schema
+        self._schema = pa.schema(
+            x.with_type(TEXT_TYPE) if x.type == pa.string() else x for x in schema
+        )
         self._batches: list[pa.RecordBatch] = []
         self._buffered_row_count = 0
         self._open: tuple[BinaryIO, pq.ParquetWriter] | None = None
@@ -51,13 +56,24 @@ class PartWriter:
             self.files.append(OutputFile(f"part-{secrets.token_hex(16)}.parquet", 0, 0))
             self._directory.mkdir(exist_ok=True)
             file = self._get_path(self.files[-1]).open("xb")
-            texts = [field.name for field in self._schema if field.type == pa.string()]
-            self._open = file, pq.ParquetWriter(file, self._schema, use_dictionary=texts)
+            self._open = file, self._create_writer(file)
         self._open[1].write_table(pa.Table.from_batches(self._batches))
         self.files[-1].row_count += self._buffered_row_count
         self._batches, self._buffered_row_count = [], 0
         if self.files[-1].row_count >= _MAXIMUM_FILE_ROW_COUNT:
             self._close_file()
+
+    def _create_writer(self, file: BinaryIO) -> pq.ParquetWriter:
+        writer = pq.ParquetWriter(
+            file,
+            self._schema,
+            use_dictionary=[field.name for field in self._schema if field.type == TEXT_TYPE],
+            write_statistics=[field.name for field in self._schema if field.type != TEXT_TYPE],
+            write_batch_size=2**14,
+            store_schema=False,  # it would make each text column a categorical
+        )
+        writer.add_key_value_metadata({"ARROW:schema": b64encode(self._file_schema.serialize())})
+        return writer
 
     def _close_file(self) -> None:
         if self._open:
