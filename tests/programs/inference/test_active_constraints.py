@@ -79,11 +79,12 @@ def test_term_that_its_constraints_remove_has_no_error_or_test(term):
     assert not verify_on_frame(fit, POLICIES)
 
 
+@pytest.mark.parametrize("phase", [0, 3])
 @pytest.mark.parametrize("seed", range(6))
-def test_curve_is_flat_wherever_the_fitted_one_is(seed):
+def test_curve_is_flat_wherever_the_fitted_one_is(seed, phase):
     generator = np.random.default_rng(seed)
     x = np.append(generator.random(3000), [0, 1])
-    frame = pd.DataFrame({"x": x, "y": x + 0.3 * np.sin(9 * x) + generator.normal(0, 0.5, len(x))})
+    frame = pd.DataFrame({"x": x, "y": x + 0.3 * np.sin(9 * x + phase) + generator.normal(0, 0.5, len(x))})
     knots = np.linspace(0, 1, 5 + seed)
     term = f"bs(x, knots={knots[1:-1].tolist()})"
     fit = fewround.fit(frame, f"y ~ increasing({term})", family="gaussian")
@@ -103,6 +104,9 @@ def test_curve_is_flat_wherever_the_fitted_one_is(seed):
         list(np.sqrt(fit.scale * covariance.diagonal())), 1e-3, 1e-8
     )
     assert not verify_on_frame(fit, frame)
+    # With a Gaussian response, the Wald statistic is the decrease of the deviance.
+    statistic = (fit.null_deviance - fit.deviance) / fit.scale
+    assert fit.result.term_tests[-1].statistic == pytest.approx(statistic, rel=1e-4)
 
 
 def test_credibility_keeps_its_posterior_errors_beside_a_constraint():

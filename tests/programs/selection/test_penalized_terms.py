@@ -159,6 +159,15 @@ def test_screen_does_not_take_a_constrained_main_effect_for_an_interaction():
     assert screen.adjusted_p_value.min() > 0.05
 
 
+def test_screen_tests_the_measurable_columns_of_a_sparse_pair():
+    frame = POLICIES[:300]
+    fit = fit_frame("bs(density, df=6) + C(agent) + bs(age, df=9)", "gaussian", frame)
+    screen = fewround.terms(fit, frame, interactions=True).terms
+    assert len(screen) == 3 and screen.p_value.between(1e-3, 1).all()
+    with pytest.raises(RefusalError, match="nearly spans"):
+        fewround.terms(fit, frame, list(screen.index))
+
+
 def test_screen_omits_combined_and_large_pairs():
     fit = fit_frame("area * fuel + age + I(age ** 2) + C(policy % 60) + C(floor(density) % 50)")
     result = fewround.terms(fit, POLICIES, interactions=True)

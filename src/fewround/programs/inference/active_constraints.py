@@ -30,6 +30,7 @@ class Face:
 
     penalty: Penalty
     coordinate_root: FloatArray  # in the coordinates of `penalty`
+    scales: FloatArray  # the norms of its rows before a curve's constraints, or 1 for zeros
     free_shares: FloatArray  # of each coordinate; those of a term add up to its dimension
     is_fixed: Mask  # of each coefficient
     dispersion: float
@@ -48,10 +49,9 @@ class Face:
 
     def compute_term_root(self, indices: Sequence[int]) -> FloatArray:
         """Return a root for the coordinates `indices` of a term, with independent columns."""
-        rows = self.coordinate_root[list(indices)]
-        norms = np.linalg.norm(rows, axis=1, keepdims=True)
-        vectors, values, _ = np.linalg.svd(rows / np.where(norms > 0, norms, 1.0), False)
-        return np.asarray((norms * vectors * values)[:, : self.count_dimensions(indices)])
+        scales = self.scales[list(indices), None]
+        vectors, values, _ = np.linalg.svd(self.coordinate_root[list(indices)] / scales, False)
+        return np.asarray((scales * vectors * values)[:, : self.count_dimensions(indices)])
 
 
 def find_face(
@@ -67,17 +67,18 @@ def find_face(
     model = create_quadratic_model(penalty, zeros, zeros, information)
     root = SubspaceDecomposition(penalty, model, is_free).coordinate_root
     free_shares, limits = is_free.astype(np.float64), _compute_errors(penalty, root)
+    scales = np.where(is_free, np.linalg.norm(root, axis=1), 1.0)
     curve_root = root[is_curve] * math.sqrt(dispersion)
     if len(rows := penalty.curve_constraints.list_active_rows(point[is_curve], curve_root)):
         normals = rows @ root[is_curve]
-        scales = np.linalg.norm(normals, axis=1, keepdims=True)
-        combinations, values, directions = np.linalg.svd(normals / scales)
+        norms = np.linalg.norm(normals, axis=1, keepdims=True)
+        combinations, values, directions = np.linalg.svd(normals / norms)
         rank = np.count_nonzero(values > _DEPENDENCE_SHARE)
-        basis = np.linalg.qr((rows / scales).T @ combinations[:, :rank]).Q
+        basis = np.linalg.qr((rows / norms).T @ combinations[:, :rank]).Q
         free_shares[is_curve] -= np.square(basis).sum(axis=1)
         root = root @ directions[rank:].T
     is_fixed = _compute_errors(penalty, root) <= _DEPENDENCE_SHARE * limits
-    return Face(penalty, root, free_shares, is_fixed & penalty.is_restricted, dispersion)
+    return Face(penalty, root, scales, free_shares, is_fixed & penalty.is_restricted, dispersion)
 
 
 def describe_constraints(design: Design, face: Face) -> list[ConstraintEntry]:

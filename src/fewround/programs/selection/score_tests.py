@@ -94,7 +94,8 @@ def _test_candidates(
         extended, is_resolved = _add_columns(known, indices, sums, error)
         added = extended.scores[len(known.scores) :]
         scores.tests.append((candidate.name, float(added @ added), len(added)))
-        scores.unresolved_names += [] if is_resolved else [candidate.name]
+        if not (is_resolved or candidate.main_effects):  # a screen tests the other directions
+            scores.unresolved_names.append(candidate.name)
     return scores
 
 
