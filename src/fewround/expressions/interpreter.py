@@ -58,7 +58,7 @@ def is_well_formed(expression: Expression) -> bool:
         case "group":
             has_constants = len(constants) > 2 and len(constants) % 2 == 1
         case "lookup":
-            numbers = [number for number in constants[::2] if number is not None]
+            numbers = constants[2 * (constants[:1] == (None,)) :: 2]  # only the default may be None
             has_constants = len(constants) > 2 and len(constants) % 2 == 1
             has_constants &= all(map(_is_number, numbers))
         case "table_lookup":

@@ -84,7 +84,9 @@ def test_term_that_its_constraints_remove_has_no_error_or_test(term):
 def test_curve_is_flat_wherever_the_fitted_one_is(seed, phase):
     generator = np.random.default_rng(seed)
     x = np.append(generator.random(3000), [0, 1])
-    frame = pd.DataFrame({"x": x, "y": x + 0.3 * np.sin(9 * x + phase) + generator.normal(0, 0.5, len(x))})
+    frame = pd.DataFrame(
+        {"x": x, "y": x + 0.3 * np.sin(9 * x + phase) + generator.normal(0, 0.5, len(x))}
+    )
     knots = np.linspace(0, 1, 5 + seed)
     term = f"bs(x, knots={knots[1:-1].tolist()})"
     fit = fewround.fit(frame, f"y ~ increasing({term})", family="gaussian")

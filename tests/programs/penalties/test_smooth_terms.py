@@ -13,6 +13,7 @@ from fewround.model.design.saved import load_model
 from fewround.programs.inference.recomputation import recompute_fit
 from fewround.results.curves import evaluate_variable
 from tests.support.combinations import refit_on_sources, verify_on_frame
+from tests.support.fits import create_policies
 from tests.support.relativities import check_relativities
 from tests.support.rows import create_source, run_program
 from tests.support.smooths import ROWS, predict_link
@@ -264,3 +265,11 @@ def test_range_without_claims_is_smoothed():
     fit = fewround.fit(rows, "claims ~ s(age)")
     assert fit.predict(rows.query("age > 75")).max() < 0.01
     assert verify_on_frame(fit, rows) == []
+
+
+def test_smooth_of_few_values_needs_no_intercept():
+    """Its columns become a factor's in the exchange `laplace`, which then has no dense column."""
+    rows = create_policies(20_000)
+    formula = "claims ~ {} + area + s(age)"
+    fit, expected = (fewround.fit(rows, formula.format(x), exposure="exposure") for x in "01")
+    assert list(fit.predict(rows)) == pytest.approx(list(expected.predict(rows)), rel=1e-3)

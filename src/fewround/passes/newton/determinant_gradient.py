@@ -96,7 +96,7 @@ def _sum_rows(
         indices[:, position], values[:, position] = entry
     row_starts = np.arange(batch.row_count + 1) * len(entries)
     indicators = csr_array((values.ravel(), indices.ravel(), row_starts), (batch.row_count, size))
-    for start in range(0, batch.row_count, _CHUNK_ROW_COUNT):
+    for start in range(0, batch.row_count if columns else 0, _CHUNK_ROW_COUNT):
         rows = slice(start, start + _CHUNK_ROW_COUNT)
         matrix = np.array([column[rows] for column in columns]).T.copy()
         products = matrix @ block
