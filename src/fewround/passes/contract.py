@@ -18,7 +18,7 @@ from typing import Any, Generic, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.model.design.design import Design, EncodedBatch
+from fewround.model.design.design import Design, EncodedBatch, Roles
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.sketch import SketchKey
 from fewround.passes.segment_hints import create_design_hints, list_expressions, list_required_names
@@ -127,6 +127,11 @@ class BatchRequest(SegmentRequest[Result], Generic[Result, Rows], frozen=True):
         If that design reads only rows of a segment's sparse table, the batches have no others.
         """
         return None
+
+    def get_selecting_roles(self) -> Roles | None:
+        """Return the roles that decide which rows the pass needs, if it has any."""
+        design = self.get_selecting_design()
+        return design.roles if design else None
 
     def get_segment_hints(self) -> SegmentHints | None:
         design = self.get_selecting_design()

@@ -6,9 +6,6 @@ from fewround.segments.format import SegmentHints
 
 
 class _LocalRequest(Request[HashResult], frozen=True):
-    def create_result(self) -> HashResult:
-        return HashResult()
-
     @property
     def has_next_task(self) -> bool:
         return False
@@ -27,6 +24,9 @@ class PackRequest(_LocalRequest, frozen=True):
     is_replica: bool = False  # True writes the segments to free disk space, and loads none
     is_concurrent: bool = False  # True shares the core with jobs, instead of waiting for them
     adds_rows: bool = True  # False only replaces the claims of sources that a segment has
+
+    def create_result(self) -> HashResult:
+        return HashResult()
 
     def list_cached_names(self) -> frozenset[str]:
         """Return the columns that a commit leaves in the cache, for the checks of a night's files.
@@ -54,3 +54,6 @@ class LoadRequest(_LocalRequest, frozen=True):
     """Reads and verifies the segments of the task's rows that have the columns `names`."""
 
     names: frozenset[str]
+
+    def create_result(self) -> HashResult:
+        return HashResult()

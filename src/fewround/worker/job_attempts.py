@@ -5,6 +5,7 @@ during the interrupted task, the job is the likely cause, and the end counts for
 """
 
 import asyncio
+import functools
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
@@ -28,6 +29,7 @@ class _Attempt:
     priority: int  # the lowest runs first
     is_running: bool = False
     has_memory_growth: bool = False
+    initial_bytes: dict[int, int] = field(default_factory=dict)  # by process id
     finished: asyncio.Future[None] = field(default_factory=asyncio.Future)
 
 
@@ -43,6 +45,7 @@ class JobAttempts:
         self._list_process_ids = list_process_ids
         self._on_change = on_change
         self._attempts: list[_Attempt] = []  # waiting or running
+        self._next_sample: asyncio.TimerHandle | None = None
 
     @asynccontextmanager
     async def admit_attempt(self, task: Task) -> AsyncIterator[bool]:
@@ -55,7 +58,7 @@ class JobAttempts:
             while conflicts := self._list_conflicts(attempt):
                 await asyncio.wait(conflicts, return_when=asyncio.FIRST_COMPLETED)
             attempt.is_running = self.count_ends(job_id) < ATTEMPT_COUNT
-            self._sample_memory(attempt, {})
+            self._sample_memory()
             self._on_change()
             yield attempt.is_running
         finally:
@@ -103,19 +106,23 @@ class JobAttempts:
             or (self._is_last_attempt(earlier.job_id) and earlier.priority <= attempt.priority)
         ]
 
-    def _sample_memory(self, attempt: _Attempt, initial_bytes: dict[int, int]) -> None:
-        """Repeat until `attempt` finishes. `initial_bytes` has each process's first sample."""
-        if attempt.finished.done():
+    def _sample_memory(self) -> None:
+        """Repeat while a running attempt has had no growth. One sample serves all of them."""
+        if self._next_sample:
+            self._next_sample.cancel()
+        attempts = [x for x in self._attempts if x.is_running and not x.has_memory_growth]
+        if not attempts:
             return
-        has_growth = False
         for process_id in self._list_process_ids():
             with suppress(psutil.Error, OSError):
-                byte_count = psutil.Process(process_id).memory_info().rss
-                growth_bytes = byte_count - initial_bytes.setdefault(process_id, byte_count)
-                has_growth |= growth_bytes >= _MEMORY_GROWTH_BYTES
-        if has_growth:
-            attempt.has_memory_growth = True
+                byte_count = _get_process(process_id).memory_info().rss
+                for attempt in attempts:
+                    initial_bytes = attempt.initial_bytes.setdefault(process_id, byte_count)
+                    attempt.has_memory_growth |= byte_count - initial_bytes >= _MEMORY_GROWTH_BYTES
+        if any(attempt.has_memory_growth for attempt in attempts):
             self._on_change()
-        else:
-            loop = asyncio.get_running_loop()
-            loop.call_later(_SAMPLE_INTERVAL_SECONDS, self._sample_memory, attempt, initial_bytes)
+        loop = asyncio.get_running_loop()
+        self._next_sample = loop.call_later(_SAMPLE_INTERVAL_SECONDS, self._sample_memory)
+
+
+_get_process = functools.lru_cache(1024)(psutil.Process)  # its creation takes longer than a sample

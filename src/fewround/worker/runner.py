@@ -24,6 +24,7 @@ from fewround.passes.inference.cluster_sketch import read_sketch_key
 from fewround.passes.pack_request import LoadRequest, PackRequest
 from fewround.passes.registry import decode_request, inspect_request
 from fewround.passes.row_cache import RowCache
+from fewround.passes.row_hashes import HashRequest
 from fewround.passes.scoring.scores import OutputWriteError, ScoresRequest
 from fewround.passes.shared_cache import SharedCache
 from fewround.passes.zone_rules import add_zone_rules
@@ -196,6 +197,9 @@ class TaskRunner:
             create_directory = partial(self._outputs.create_staging_directory, task.token.job_id)
             request = request.bind_output(self._worker_name, create_directory)
         reader = self._reader
+        hashing = request.hashing if isinstance(request, PackRequest) else request
+        if isinstance(hashing, HashRequest) and not hashing.snapshot_row_count:
+            self._segments.evict_packed_columns(count_rows(ranges))
         if isinstance(request, PackRequest) and not request.uses_column_cache:
             types = request.hashing.hashed_types if request.hashing else {}
             reader = reader.create_packing_reader(

@@ -15,6 +15,7 @@ from fewround.passes.segment_selection import RemainingRows
 from fewround.protocol.codec import encode_value
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import RowRange, Task, TaskFailure, Token, count_rows
+from fewround.segments.format import SPARSE_ROLES
 from fewround.worker.engine import IDLE_RANK
 from fewround.worker.idle import IdleQueue
 from fewround.worker.segments.catalog import Division, SegmentCatalog
@@ -50,6 +51,11 @@ class DatasetSegments:
 
     def list_records(self) -> list[SegmentRecord]:
         return [record for record in self._catalog.records if record.dataset == self._dataset]
+
+    def list_sparse_names(self, names: Iterable[str]) -> set[str]:
+        """Return those of `names` that are sparse in some segment."""
+        all_roles = [record.roles for record in self.list_records()]
+        return {name for name in names for roles in all_roles if roles.get(name) in SPARSE_ROLES}
 
     def list_held_ranges(self, ranges: Iterable[RowRange]) -> Ranges:
         return tuple(rows for rows in ranges if self._find_files(rows[0]))

@@ -17,18 +17,19 @@ from fewround.blocks.caches.derived_store import DerivedStore
 from fewround.blocks.scanning.scanner import Scanner
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.lru import LruCache
-from fewround.passes.contract import get_segment_hints
+from fewround.passes.contract import BatchRequest, get_segment_hints
 from fewround.passes.pack_request import PackRequest
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.passes.row_hashes import HashRequest
+from fewround.passes.segment_hints import list_required_names
 from fewround.protocol.codec import encode_value
 from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, Task, count_rows
-from fewround.segments.format import SPARSE_ROLES, SegmentHints
+from fewround.segments.format import SegmentHints
 from fewround.worker.idle import IdleQueue
 from fewround.worker.read_timeout import access_state_file
 from fewround.worker.segment_builds import DatasetSegments
-from fewround.worker.segments.cache import REPLICA_AGE_SECONDS
+from fewround.worker.segments.cache import CACHED_BYTES_PER_ROW, REPLICA_AGE_SECONDS
 from fewround.worker.segments.catalog import Division, SegmentCatalog
 from fewround.worker.segments.records import Ranges, SegmentRecord
 from fewround.worker.segments.usage import DatasetUsage
@@ -37,7 +38,6 @@ USAGE_FILE_NAME = "usage.msgpack"
 # A segment with rows of a removed file is rewritten after this delay, once for all of a night.
 ERASURE_DELAY_SECONDS = 300.0
 
-_CACHED_BYTES_PER_ROW = 32  # of a typical model's columns
 _CHECK_INTERVAL_SECONDS = 15.0  # between two checks for lost segments
 # A build costs about as much as this many jobs. If the cores are not idle by then, it runs anyway.
 _BUILD_JOB_COUNT = 8
@@ -56,7 +56,7 @@ class SegmentPlanner:
     ) -> None:
         """`path` keeps the usage of each dataset. `cache_bytes` is that of all cores."""
         self.catalog = SegmentCatalog(store.process_count)
-        self.cache_row_count = cache_bytes // _CACHED_BYTES_PER_ROW
+        self.cache_row_count = cache_bytes // CACHED_BYTES_PER_ROW
         self._queue, self._scanner, self._store, self._path = queue, scanner, store, path
         self._datasets: dict[str, DatasetSegments] = {}
         self._writer = ThreadPoolExecutor(1)  # keeps the order of the saved usages
@@ -146,6 +146,13 @@ class SegmentPlanner:
             await self.pack_rows_now(task.dataset, own, task, has_costly_columns=is_costly)
         return self.catalog.divide_ranges(task.ranges, names)
 
+    def count_scanned_rows(self, task: Task, request: Request[Any], division: Division) -> int:
+        """Return the task's rows, without those of segments of which it reads only the claims."""
+        roles = request.get_selecting_roles() if isinstance(request, BatchRequest) else None
+        names = list_required_names(roles) if roles else set()
+        reads_claims = self.get_dataset(task.dataset).list_sparse_names(names)
+        return count_rows(division.other_ranges if reads_claims else task.ranges)
+
     async def record_reply(
         self, task: Task, request: Request[Any], division: Division, reply: Contribution
     ) -> None:
@@ -216,9 +223,7 @@ class SegmentPlanner:
     def _record_task(self, task: Task, hints: SegmentHints) -> None:
         """A job's own rows are those of its largest task."""
         segments, job_id = self.get_dataset(task.dataset), task.token.job_id
-        roles = (item for record in segments.list_records() for item in record.roles.items())
-        sparse_names = {name for name, role in roles if role in SPARSE_ROLES}
-        if segments.usage.record_hints(hints, sparse_names):
+        if segments.usage.record_hints(hints, segments.list_sparse_names(hints.list_names())):
             self._next_check_times[task.dataset] = 0.0
             self._save_usages()
         borrowed_ids = set(task.borrowed_block_ids)

@@ -78,14 +78,14 @@ class TaskService:
         if count_rows(task.ranges) > self.segments.cache_row_count:
             task = replace(task, is_streaming=True)
         key, running = (task.token, task.index), _RunningTask(task, deque())
-        is_long = count_rows(task.ranges) >= _MINIMUM_STEP_COUNT * self._minimum_step_rows
         self._account_time()
         self._running[key] = running
         try:
             division = await self.segments.divide_task(task, request)
             running.task = task = division.apply_to_task(task)
             self._on_task(task)
-            if is_long and request.is_divisible:
+            row_count = self.segments.count_scanned_rows(task, request, division)
+            if row_count >= _MINIMUM_STEP_COUNT * self._minimum_step_rows and request.is_divisible:
                 running.pending.extend(task.ranges)
                 reply = await self._run_steps(running, division.list_steps())
             else:

@@ -27,6 +27,7 @@ from fewround.kernels.fused.runs import (
     plan_runs,
 )
 from fewround.kernels.sums import Sums, SumsAccumulator, SumsOptions, add_sums, create_zero_sums
+from fewround.lru import LruCache
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder
 from fewround.model.design.selection import ColumnPlan
@@ -39,8 +40,9 @@ from fewround.segments.reader import iterate_sparse_batches
 
 # The most that the sums of the slots may exceed the result by. `MERGING_FACTOR` covers it.
 _MAXIMUM_CANCELLATION = 2.0
-# The runs of each part, for the latest segment, design and selection. None is `expand_part`.
-_PLANS: WeakKeyDictionary[Part, tuple[Hashable, list[Run] | None]] = WeakKeyDictionary()
+# The runs of each part, for the latest segments, designs and selections. None is `expand_part`.
+_PLANS = WeakKeyDictionary[Part, LruCache[Hashable, tuple[list[Run] | None]]]()
+_PLAN_COUNT = 4  # of a part
 
 
 def can_sum_segment(design: Design, segment: Segment, is_precise: bool = False) -> bool:
@@ -107,9 +109,10 @@ class SegmentAccumulator:
         for part in segment.parts:
             runs = None
             if not self._options.is_precise:
-                if (item := _PLANS.get(part)) is None or item[0] != key:
-                    item = _PLANS[part] = key, self._plan_part(segment, part, is_selected)
-                runs = item[1]
+                plans = _PLANS.setdefault(part, LruCache(_PLAN_COUNT))
+                if (item := plans.get_value(key)) is None:
+                    plans.put_value(key, item := (self._plan_part(segment, part, is_selected),))
+                (runs,) = item
             if runs is None or not self._add_runs(part, runs, check_interrupt):
                 batches = expand_part(self._design, segment, part, is_selected)
                 self._slots.add_batches(batches, segment.merged_row_count, check_interrupt)

@@ -16,6 +16,7 @@ from fewround.columns.operations import select_rows
 from fewround.errors import RefusalError
 from fewround.expressions.monotonicity import is_monotonic
 from fewround.expressions.nodes import list_columns, resolve_alternatives
+from fewround.model.design.column_types import list_column_types
 from fewround.model.design.design import Input, Roles
 from fewround.model.design.encoding import check_data_errors
 from fewround.model.design.selection import ColumnPlan, create_selection_roles
@@ -30,6 +31,7 @@ from fewround.passes.binding.levels import (
 from fewround.passes.contract import SegmentSelection
 from fewround.passes.entry_conditions import apply_entry_conditions
 from fewround.passes.segment_hints import create_hints
+from fewround.passes.shared_cache import compute_key
 from fewround.passes.sparse_rows import (
     clear_sparse_columns,
     find_required_names,
@@ -37,6 +39,7 @@ from fewround.passes.sparse_rows import (
     iterate_sparse_rows,
     list_role_names,
 )
+from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import (
     Aggregate,
     FloatArray,
@@ -54,6 +57,9 @@ from fewround.segments.statistics import Mask, list_key_values
 
 class SegmentLevelsRequest(LevelsRequest, frozen=True):
     """A recomputation sends the base class instead, which reads only files."""
+
+    def get_selecting_roles(self) -> Roles:
+        return self.roles
 
     def get_segment_hints(self) -> SegmentHints | None:
         factors = [x.input.expression for x in self.queries if x.kind == "factor"]
@@ -186,18 +192,25 @@ class _SegmentBinder:
         summary.total, summary.square_total = weight * sampled.total, weight * sampled.square_total
         return result
 
+    def _compute_minimum(self, item: Input) -> float:
+        """Return a lower bound on `item` in the selected rows, or -inf if it may be invalid."""
+        with suppress(RefusalError):  # `where` may exclude the invalid rows
+            if result := self._summarize_values(InputQuery(item, "number"), self._has_entry):
+                return result.summaries[0].extremes.minimum
+        return -np.inf
+
     @cached_property
     def _reduced_roles(self) -> Roles:
         """The roles without each exposure, offset and multiplier that is valid in every row."""
         roles = resolve_roles(self.request.roles, self._segment.column_names)
 
         def keep_input(item: Input | None, limit: float = 0.0) -> Input | None:
-            if item:
-                with suppress(RefusalError):  # `where` may exclude the invalid rows
-                    result = self._summarize_values(InputQuery(item, "number"), self._has_entry)
-                    if result and result.summaries[0].extremes.minimum > limit:
-                        return None
-            return item
+            if item is None:
+                return None
+            types, mask = list_column_types(roles, item.expression), hash_mask(self._has_entry)
+            key = "minimum", compute_key(item.expression, types, list_zone_rules(roles)), mask
+            minimum = load_derived(self._segment, key, partial(self._compute_minimum, item))
+            return None if minimum > limit else item
 
         return structs.replace(
             roles,

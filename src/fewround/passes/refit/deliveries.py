@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from fewround.columns.operations import get_float_values, get_values
+from fewround.columns.operations import find_nonzero_rows, get_float_values, get_values, select_rows
 from fewround.expressions.nodes import list_columns
 from fewround.jit import define_allocating_kernel
 from fewround.model.design.design import Design, EncodedBatch, Roles
@@ -145,7 +145,7 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
     ) -> None:
         result.row_count += sign * rows.row_count
         if self.factor_index is None:
-            sums = [item.sum(dtype=float) for item in self._list_claim_values(rows)]
+            sums = self._sum_claim_values(rows)
             for numbers in self._iterate_numbers(result, rows):
                 sums += _sum_magnitudes(numbers)
             _add_sums(result, [self._indices.get(block_id, 0)], sign * np.array([sums]))
@@ -169,6 +169,21 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
             numbers = get_values(column := rows.variables[index])
             extremes.extend(*(column.bounds or (numbers.min(), numbers.max())))
             yield numbers if numbers.dtype == np.float32 else numbers.astype(float, copy=False)
+
+    def _sum_claim_values(self, rows: EncodedBatch) -> list[float]:
+        """Return the sums of `_list_claim_values`. Without weights, it needs only one array."""
+        if rows.weights is not None or self.model.sparse_periods:
+            return [item.sum(dtype=float) for item in self._list_claim_values(rows)]
+        means, indices = self.model.compute_plain_means(rows), find_nonzero_rows(rows.response)
+        responses = get_float_values(select_rows(rows.response, indices))
+        sums = [responses.sum(), means.sum()]
+        variances = _compute_variances(self._variance_family, means)
+        sums.append(sums[1] if variances is means else variances.sum())
+        means[indices] -= responses
+        if not (squares := means @ means) < MAXIMUM_MEAN:
+            np.clip(means, -_MAXIMUM_RESIDUAL, _MAXIMUM_RESIDUAL, out=means)
+            squares = means @ means
+        return [*sums, float(squares)]
 
     def _list_claim_values(self, rows: EncodedBatch) -> list[NDArray[Any]]:
         means, responses = self.model.compute_plain_means(rows), get_values(rows.response)

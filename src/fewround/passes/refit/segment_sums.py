@@ -12,6 +12,7 @@ from fewround.expressions.nodes import list_columns
 from fewround.kernels.fused.accumulator import SegmentAccumulator
 from fewround.kernels.sums import Sums, SumsOptions
 from fewround.lru import LruCache
+from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Roles
 from fewround.model.design.encoding import Encoder
 from fewround.model.design.strata import SumsBasis
@@ -83,11 +84,19 @@ def _load_slot_sums(
         selection.slots_id, selection.is_selected.tobytes(), basis, list_zone_rules(roles)
     )
     if not selection.slots_id or (sums := _SLOT_SUMS.get_value(key)) is None:
-        design = replace(basis.design, roles=replace(roles, response=None))
-        sums = _sum_rows(replace(basis, design=design), selection, check_interrupt)
+        sums = _sum_rows(
+            replace(basis, design=_omit_response(basis.design)), selection, check_interrupt
+        )
         if selection.slots_id:
             _SLOT_SUMS.put_value(key, sums)
     return sums
+
+
+def _omit_response(design: Design) -> Design:
+    """Return a design that the models of all perils have in common, so that they share plans."""
+    design = replace(design, roles=replace(design.roles, response=None))
+    roles = copy_column_types(design.roles, design.roles, Encoder(design).column_names)
+    return replace(design, specification=replace(design.specification, formula=""), roles=roles)
 
 
 def _sum_rows(

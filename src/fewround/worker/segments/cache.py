@@ -3,7 +3,7 @@
 import secrets
 import shutil
 import time
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -16,7 +16,6 @@ from fewround.blocks.caches.derived_store import DerivedStore, compute_code_vers
 from fewround.blocks.reading.reader import BlockReader
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.columns.memory import POOL
-from fewround.lru import LruCache
 from fewround.passes.pack_request import PackRequest
 from fewround.protocol.messages import RowRange
 from fewround.segments.buffers import BufferDamagedError, create_segment
@@ -29,11 +28,9 @@ from fewround.worker.segments.files import (
 )
 from fewround.worker.segments.records import (
     BufferRecord,
-    Choice,
-    Ranges,
+    SegmentChooser,
     SegmentRecord,
     SourceDigest,
-    choose_segments,
 )
 from fewround.worker.segments.task_memory import DiskGuard
 
@@ -41,11 +38,11 @@ from fewround.worker.segments.task_memory import DiskGuard
 # are given this age, and evict only entries that nothing has needed for days.
 REPLICA_AGE_SECONDS = 3600.0
 _ABANDONED_SECONDS = 3 * 86400.0
+CACHED_BYTES_PER_ROW = 32  # of a typical model's columns
 _RECORD_NAME = "record"
 _BUFFER_NAMES = "main", "sparse"
 _RESIDENT_SHARE = 7 / 8  # of the column cache's capacity
 _RESIDENT_SECONDS = 60.0  # after its last use, for which no other buffer displaces one
-_SAVED_DIVISION_COUNT = 32
 
 logger = structlog.get_logger()
 
@@ -74,7 +71,7 @@ class SegmentCache:
         self.store = store
         self._records: dict[str, SegmentRecord] = {}  # of the store, by id
         self._open: dict[str, OpenSegment] = {}  # by id
-        self._divisions = LruCache[Hashable, tuple[list[Choice], Ranges]](_SAVED_DIVISION_COUNT)
+        self.chooser = SegmentChooser()
 
     def list_records(self) -> list[SegmentRecord]:
         """Return all segments, and close those that have left the store."""
@@ -99,15 +96,6 @@ class SegmentCache:
         for segment_id in segment_ids:
             self.store.remove_segment(segment_id)
             self._close_segment(segment_id)
-
-    def choose_segments(
-        self, records: Sequence[SegmentRecord], ranges: Ranges
-    ) -> tuple[list[Choice], Ranges]:
-        """Return the shared result of `choose_segments`, which takes 3 µs for each range."""
-        key = ranges, frozenset(record.id for record in records)
-        if (division := self._divisions.get_value(key)) is None:
-            self._divisions.put_value(key, division := choose_segments(records, ranges))
-        return division
 
     def open_segment(self, record: SegmentRecord, guard: DiskGuard) -> OpenSegment | None:
         """Return None, and remove the segment, if it is damaged."""
@@ -145,6 +133,13 @@ class SegmentCache:
     def count_free_bytes(self) -> int:
         """Return the part of the cache's capacity that neither columns nor segments use."""
         return max(self._reader.cache.capacity_bytes - self._reader.cache.used_bytes, 0)
+
+    def evict_packed_columns(self, row_count: int) -> None:
+        """Make room for the columns of new rows, at the expense of rows that have a segment."""
+        if self.count_free_bytes() < (byte_count := row_count * CACHED_BYTES_PER_ROW):
+            records = [item.record for item in list(self._open.values())]
+            block_ids = {rows[0] for record in records for rows in record.sources}
+            self._reader.cache.free_space(byte_count, block_ids)
 
     def create_segment(
         self,

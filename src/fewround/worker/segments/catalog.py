@@ -1,6 +1,6 @@
 """The segments of all of a worker's cores, and how they divide a task into cores and steps."""
 
-from collections.abc import Callable, Iterable, Sequence, Set
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from itertools import chain, zip_longest
 from typing import NamedTuple
 
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fewround.lru import LruCache
 from fewround.protocol.messages import Task
 from fewround.worker.segments.groups import MAXIMUM_IMBALANCE
-from fewround.worker.segments.records import Choice, Ranges, SegmentRecord, choose_segments
+from fewround.worker.segments.records import Choice, Ranges, SegmentChooser, SegmentRecord
 
 _SAVED_DIVISION_COUNT = 16
 
@@ -41,7 +41,8 @@ class SegmentCatalog:
         self.core_count = core_count
         self.records: list[SegmentRecord] = []
         self._core_indices: dict[str, int] = {}  # by segment id
-        self._divisions = LruCache[tuple[Ranges, Set[str]], Division](_SAVED_DIVISION_COUNT)
+        self._divisions = LruCache[Hashable, Division](_SAVED_DIVISION_COUNT)
+        self._chooser = SegmentChooser()
 
     def set_records(self, records: Iterable[SegmentRecord]) -> None:
         known_ids, self.records = [record.id for record in self.records], list(records)
@@ -56,18 +57,20 @@ class SegmentCatalog:
     def choose_segments(
         self, ranges: Ranges, is_usable: Callable[[SegmentRecord], bool] = lambda _: True
     ) -> tuple[list[Choice], Ranges]:
-        return choose_segments(filter(is_usable, self.records), ranges)
+        return self._chooser.choose_segments(list(filter(is_usable, self.records)), ranges)
 
     def divide_ranges(self, ranges: Ranges, names: frozenset[str]) -> Division:
         """Give each segment that has the columns `names` to one core, the same one if possible."""
-        if (division := self._divisions.get_value((ranges, names))) is None:
-            choices, others = self.choose_segments(ranges, lambda item: item.has_columns(names))
+        records = [record for record in self.records if record.has_columns(names)]
+        key = ranges, frozenset(record.id for record in records)
+        if (division := self._divisions.get_value(key)) is None:
+            choices, others = self._chooser.choose_segments(records, ranges)
             by_core = self._assign_cores([choice.record for choice in choices])
             groups = [
                 [choice.ranges for choice in choices if by_core[choice.record.id] == index]
                 for index in range(self.core_count)
             ]
-            self._divisions.put_value((ranges, names), division := Division(groups, others))
+            self._divisions.put_value(key, division := Division(groups, others))
         return division
 
     def _assign_cores(self, records: Sequence[SegmentRecord]) -> dict[str, int]:

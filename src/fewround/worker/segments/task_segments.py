@@ -52,7 +52,7 @@ class TaskSegments:
 
         with guard():
             records = [item for item in self._cache.list_records() if item.has_columns(self._names)]
-        choices, others = self._cache.choose_segments(records, tuple(ranges))
+        choices, others = self._cache.chooser.choose_segments(records, ranges)
         if not all(map(accept_choice, choices)):
             choices, others = choose_segments(records, ranges, accept_choice)
         return [self._selections[choice.record.id] for choice in choices], others
