@@ -26,3 +26,31 @@ four fits. The limit on their decoded size is unchanged.
 
 `predict(NAME)` includes the exposure, as the command does. That allows two silent mistakes, which are refused: an
 offset that repeats the model's exposure, and a severity that is multiplied by the observed claim count.
+
+## Speed
+
+`benchmarks/lookups.py` with 12 million rows on three one-core workers, a million keys and 20 zones. The figures are
+median seconds of a loaded job, and then of the call in Python. The machine was busy, so differences of 10% are noise.
+
+| Version | Integer keys | Text keys |
+|---|---|---|
+| A stored zone, without postcodes | 0.17, 0.18 | |
+| Each pass looks up every slot, or every entry of a dictionary | 0.32, 1.32 | 2.19, 3.54 |
+| The fused kernel keeps each chunk's levels, and the client keeps the converted file | 0.23, 0.37 | 1.12, 1.26 |
+| The codes of a text dictionary are kept too, for the pilot's sample | 0.23, 0.37 | 0.23, 0.36 |
+
+A command with a table of 3,000 keys took 1.7 s against 0.17 s without one, nearly all in imports of PyArrow, Numba
+and pandas. It takes 0.23 s with the client's cache of converted files, and with a `description` in each attachment,
+so that a summary unpacks nothing.
+
+The caches are keyed by the identity of a `Part` or of a dictionary of text. A key from an array's address would also
+have served the plain kernel, but scratch buffers are reused, so it could have returned another batch's values.
+
+What remains at a million keys is 0.18 s that does not depend on the rows: 5 MB of Base64 is sent, hashed, saved twice
+and returned. So the target of 20% is met with 35,000 keys (4% to 10%), and with a million only by a fit of about a
+second or more. Zstandard's level 12 would save 35% of the bytes for a second of compression. Differences of keys and
+codes of labels would save an estimated two thirds, but the content would no longer be plain columns. Neither reaches 20% of a
+fit of 0.19 s, so neither was built.
+
+A tariff of four terms, fitted to the product of a frequency of 15 terms and a severity on the same 12 million rows,
+takes 1.6 s as a command at first, and 0.8 s once it is repeated.

@@ -13,6 +13,7 @@ import statsmodels.formula.api as smf
 import fewround
 from fewround import Fit
 from fewround.errors import RefusalError
+from tests.support.wide_models import create_territory, list_grid_pairs
 from tests.support.zoned_policies import (
     ZONE_TERMS,
     ZONED_FORMULA,
@@ -124,6 +125,19 @@ def test_value_is_that_of_predict(formula, options):
     np.testing.assert_allclose(
         outer.predict(rows) - outer.params.iloc[0], inner.predict(rows), rtol=1e-9
     )
+
+
+def test_wide_fit_with_a_graph_is_a_component_and_a_frequency():
+    rows = create_territory(30_000, 46, 10, rate=1.0)
+    formula = "claims ~ C(postcode, credibility=50) + mrf(postcode, graph=grid, strength=50)"
+    inner = fewround.fit(rows, formula, exposure="exposure", graphs={"grid": list_grid_pairs(46)})
+    outer = fewround.fit(rows, "claims ~ age + offset(log(predict(m)))", models={"m": inner})
+    offset = np.log(inner.predict(rows))
+    assert_same_estimates(outer, smf.glm("claims ~ age", rows, family=POISSON, offset=offset).fit())
+    assert len(outer.result.model.attachments) == 1
+    severity = fewround.fit(rows, "age ~ fuel", family="gamma")
+    for first, second in ((inner, severity), (outer, inner)):
+        assert first.get_rating_tables(severity=second).table.value_counts().iloc[0] == 46**2
 
 
 @pytest.mark.parametrize("release", ["1", "2", "3", "4"])

@@ -17,7 +17,7 @@ from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.attachments import list_digests, unpack_attachment
 from fewround.protocol.saved_fits import SavedCoefficient
-from fewround.protocol.specification import ModelSpecification
+from fewround.protocol.specification import Graph, ModelSpecification
 
 
 class ComponentSource(msgspec.Struct):
@@ -40,11 +40,10 @@ _COMPONENTS = LruCache[str, Component](2**19, lambda item: len(item.coefficients
 
 
 def create_component_content(source: ComponentSource) -> dict[str, Any]:
-    """Return the content of the attachment. Predictions need no graph."""
+    """Return the content of the attachment. Predictions need only the name of each graph."""
     design = load_model(msgspec.structs.asdict(source))[0]
-    terms = (replace(x, wide=x.wide and replace(x.wide, graph=None)) for x in design.terms)
-    specification = replace(design.specification, graphs=None)
-    design = replace(design, specification=specification, terms=tuple(terms))
+    graphs: dict[str, str | Graph] = dict.fromkeys(design.specification.graphs or (), (("", ""),))
+    design = replace(design, specification=replace(design.specification, graphs=graphs or None))
     return {"job_id": source.job_id, "design": design, "coefficients": source.coefficients}
 
 
