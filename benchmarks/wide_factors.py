@@ -11,6 +11,7 @@ import re
 import statistics
 import subprocess
 import time
+from collections import Counter
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -36,6 +37,7 @@ from fewround import Client
 
 POSTCODE, VEHICLE = "C(postcode, credibility=auto)", "C(vehicle, credibility=auto)"
 NESTED = "C(postcode, credibility=auto, within=[district])"
+BYM = (NESTED, "mrf(postcode, graph='grid')", VEHICLE)
 PEER_DIRECTORY = Path(__file__).parent / "wide"
 PEER_DRIFT_LIMIT = 0.2  # standard errors; the peers estimate other strengths
 
@@ -59,11 +61,12 @@ CASES = {
     "by-region": Case(MEDIUM, is_by_region=True),
     "unscaled": Case(replace(MEDIUM, claim_count=None)),
     "nested": Case(SPATIAL, (NESTED, VEHICLE)),
-    "bym": Case(SPATIAL, (NESTED, "mrf(postcode, graph='grid')", VEHICLE)),
+    "bym": Case(SPATIAL, BYM),
     "unshrunk": Case(MEDIUM, UNSHRUNK),
     "fleets": Case(replace(MEDIUM, fleet_count=100)),
     "large": Case(LARGE),
     "large-unshrunk": Case(LARGE, UNSHRUNK),
+    "large-bym": Case(Book(4_000_000, 200, 10_000, None, is_spatial=True), BYM),
     "small": Case(Book(300_000, 40, 500, 60_000), peers=("bam", "glmmTMB")),
     "glum": Case(Book(5_000_000, 100, 3000, None), peers=("glum",)),
     "pyfixest": Case(Book(5_000_000, 100, 3000, 4_000_000), UNSHRUNK, peers=("pyfixest",)),
@@ -154,6 +157,11 @@ def run_case(name, case, directory, arguments):
         f" {byte_count / 1e6:.1f} MB from a worker, peak MiB {peaks}"
     )
     print(f"  {describe_exchanges(fit.document)}")
+    byte_counts = Counter()
+    for entry in (*fit.result.manifest.exchanges, *fit.result.manifest.rounds):
+        byte_counts[entry.name] += entry.bytes
+    sizes = (f"{key} {value / 1e6:.1f}" for key, value in byte_counts.most_common(4))
+    print(f"  MB in both directions: {', '.join(sizes)}")
     for key, values in timings.items():
         ratio = statistics.median(values) / statistics.median(timings["fewround"])
         print(f"  {key}: {describe_seconds(values)}, {ratio:.1f} x", flush=True)

@@ -6,6 +6,7 @@ factor outside its term. A factor with credibility in both fits has the average 
 reference. Both fits evaluate the same contrasts, whatever their own references are.
 """
 
+import functools
 import itertools
 import math
 from collections import Counter, defaultdict
@@ -77,6 +78,7 @@ class _IndexedFit:
         for term in self.design.terms:
             for key, weight in self.expand_variable(term):
                 self.terms[key].append((term, weight))
+        self._list_terms = functools.cache(self._find_terms)  # a wide factor has many contrasts
 
     def get_variable(self, term: Term) -> Variable | None:
         return None if term.variable_index is None else self.design.variables[term.variable_index]
@@ -120,35 +122,36 @@ class _IndexedFit:
                     name = ":".join(names + ([variable.name] if variable else [])) or term.name
                     yield _Contrast(frozenset(cell), key), name
 
+    def _find_terms(
+        self, variable: VariableKey, differenced: frozenset[Expression]
+    ) -> list[tuple[Term, float, list[Expression]]]:
+        """Return the terms with all `differenced` factors, with their weights and factors."""
+        terms = (
+            (term, weight, [self.design.factors[index].expression for index in term.factor_indices])
+            for term, weight in self.terms.get(variable, ())
+        )
+        return [entry for entry in terms if differenced.issubset(entry[2])]
+
     def evaluate_contrast(
         self, contrast: _Contrast, factors: dict[Expression, _CommonFactor]
     ) -> ContrastEstimate | None:
         """Return the estimate and its standard error, or None if this fit lacks the contrast."""
-        references = {  # every term is zero at the average level
-            key: [] if factors[key].reference is AVERAGE_LEVEL else [factors[key].reference]
-            for key in self.levels
-        }
-        signed_levels = {key: [(level, 1) for level in references[key]] for key in self.levels}
+        signed_levels: dict[Expression, list[tuple[Label, int]]] = {}
         for key, level, is_treatment in contrast.cell:
             if level not in self.levels.get(key, ()):
                 return None
-            signed_levels[key] = [
-                (level, 1),
-                *[(other, -1) for other in references[key]] * is_treatment,
-            ]
-        differenced = {key for key, _, is_treatment in contrast.cell if is_treatment}
+            signed_levels[key] = [(level, 1), *_list_reference(factors[key], -1) * is_treatment]
+        differenced = frozenset(key for key, _, is_treatment in contrast.cell if is_treatment)
         weights: dict[int, float] = defaultdict(float)
-        for term, weight in self.terms.get(contrast.variable, ()):
-            keys = [self.design.factors[index].expression for index in term.factor_indices]
-            if not differenced.issubset(keys):
-                continue
-            for cell in itertools.product(*(signed_levels[key] for key in keys)):
-                position = 0
-                for index, (level, _) in zip(term.factor_indices, cell, strict=True):
+        for term, weight, keys in self._list_terms(contrast.variable, differenced):
+            axes = [signed_levels.get(key) or _list_reference(factors[key], 1) for key in keys]
+            for cell in itertools.product(*axes):
+                position, signed_weight = 0, weight
+                for index, (level, sign) in zip(term.factor_indices, cell, strict=True):
                     position = position * len(self.level_indices[index])
                     position += self.level_indices[index][level]
-                sign = math.prod(sign for _, sign in cell)
-                weights[term.parameter_indices[position]] += weight * sign
+                    signed_weight *= sign
+                weights[term.parameter_indices[position]] += signed_weight
         if not (indices := [index for index, weight in weights.items() if weight and index >= 0]):
             return None
         vector, error = np.array([weights[index] for index in indices]), None
@@ -162,6 +165,11 @@ class _IndexedFit:
                 variance = 0.0
             error = None if math.isnan(variance) else math.sqrt(max(variance, 0.0))
         return ContrastEstimate(float(vector @ self.coefficients[indices]), error)
+
+
+def _list_reference(factor: _CommonFactor, sign: int) -> list[tuple[Label, int]]:
+    """Every term is zero at the average level."""
+    return [] if factor.reference is AVERAGE_LEVEL else [(factor.reference, sign)]
 
 
 def compare_fits(first: FitResult, second: FitResult) -> FitComparison:

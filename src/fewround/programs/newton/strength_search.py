@@ -29,6 +29,8 @@ class Criterion:
 class StrengthSearch:
     """A subclass evaluates the criterion."""
 
+    _log_step_tolerance = LOG_STEP_TOLERANCE
+
     def __init__(self, lower: FloatArray, upper: FloatArray, has_rank: Mask) -> None:
         """Each log strength has a `lower` and an `upper` limit, and `has_rank` if it matters."""
         self._lower, self._upper, self._has_rank = lower, upper, has_rank
@@ -63,7 +65,7 @@ class StrengthSearch:
         is_flat = (np.abs(change - 1) < 0.2) & (criterion.hessian.diagonal() < _FLAT_CURVATURE)
         if is_flat.any():
             changes.append(np.where(is_flat, _LOG_STEP_LIMIT, change))
-        while np.abs(change).max() > LOG_STEP_TOLERANCE:
+        while np.abs(change).max() > self._log_step_tolerance:
             changes.append(change)
             change = change / 4
         trials = filter(None, (self._evaluate_likelihood(criterion.logs + x) for x in changes))

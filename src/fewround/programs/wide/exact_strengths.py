@@ -1,16 +1,15 @@
 """A step for the strengths of two wide factors, from the exact gradient of REML.
 
 The exact determinant is not known, so there is no line search. Each round takes one limited step of
-Fisher scoring in the variances, the reciprocals of the strengths. A *reduction* is the share by
-which it lowers a variance; to first order, that is the change of the log strength.
+Fisher scoring.
 """
 
 import math
 
 import numpy as np
-from scipy.optimize import lsq_linear
 
 from fewround.programs.newton.credibility_dispersion import FitFigures, estimate_dispersion
+from fewround.programs.wide.fisher_scoring import FisherScoring
 from fewround.programs.wide.posterior import Posterior
 from fewround.programs.wide.probes import INITIAL_PAIR_COUNT, Probes
 from fewround.programs.wide.strengths import (
@@ -31,7 +30,6 @@ _SAMPLING_SHARE = 0.3  # of a step: the standard deviation that probes may add
 _NEGLIGIBLE_DECREASE = 1e-8  # of the criterion, which is flat near a variance of 0
 _MAXIMUM_GAIN, _MAXIMUM_LOG_STEP = 10.0, 0.5  # of the dispersion's response to a step
 _DIFFERENCE_STEP = 1e-3
-_RIDGE = 1e-8  # of the information at a unit diagonal, which is singular for equal terms
 
 
 class ExactSteps:
@@ -99,14 +97,7 @@ class _Equations:
         self._overlaps = (overlaps + overlaps.T) / 2
         limits = list_log_limits(objective, probes.curvature.information).T
         changes = np.clip(limits - np.log(objective.strengths), -_LOG_STEP_LIMIT, _LOG_STEP_LIMIT)
-        self._limits = -np.expm1(-changes)  # of the reductions
-        self._is_free = objective.is_estimated & (changes[0] < changes[1]) & (self._squares > 0)
-        # The average information, at unit dispersion.
-        self._information, weights = np.diag(self._squares), objective.dense_weights
-        coefficients = objective.dense.transform @ point[: objective.layout.dense_count]
-        dense = slice(len(weights))
-        self._information[dense, dense] = objective.dense_shares * coefficients**2 @ weights.T
-        self._information -= self._overlaps
+        self._scoring = FisherScoring(objective, point, self._squares, overlaps, changes)
 
     def solve(self, pair_count: int, tolerance: float) -> Steps[FloatArray]:
         """Return the changes of the log strengths, or zeros if they are within `tolerance`.
@@ -134,36 +125,19 @@ class _Equations:
         gradient, hessian = differentiate_criterion(
             posterior, self._squares, self._overlaps, dispersion
         )
-        squares = self._squares / dispersion
-        # Fisher's information has the degrees of freedom in the place of the squares.
-        ratios = np.maximum(squares - gradient, 1e-3 * squares) / np.maximum(squares, 1e-300)
-        information = self._information / dispersion * np.sqrt(np.outer(ratios, ratios))
-        gradient = gradient + trace_errors
-        step = self._compute_reductions(gradient, information)
-        moved = self._compute_reductions(gradient - _DIFFERENCE_STEP * squares, information)
+
+        def compute_step(log_change: float) -> FloatArray:
+            change = trace_errors - log_change * self._squares / dispersion
+            return self._scoring.compute_reductions(gradient, dispersion, change)
+
+        step, moved = compute_step(0.0), compute_step(_DIFFERENCE_STEP)
         response, slope = (
             self._compute_response(figures, dispersion, hessian, item)
             for item in (step, (moved - step) / _DIFFERENCE_STEP)
         )
         log_change = response / max(1 - slope, 1 / _MAXIMUM_GAIN)
         log_change = min(max(log_change, -_MAXIMUM_LOG_STEP), _MAXIMUM_LOG_STEP)
-        step = self._compute_reductions(gradient - log_change * squares, information)
-        return -np.log1p(-step), gradient
-
-    def _compute_reductions(self, gradient: FloatArray, information: FloatArray) -> FloatArray:
-        """Return the minimum of the quadratic model within the limits."""
-        reductions = np.zeros(len(gradient))
-        if not (is_free := self._is_free).any():
-            return reductions
-        information = information[np.ix_(is_free, is_free)]
-        scales = np.sqrt(np.maximum(information.diagonal(), 1e-30))
-        values, vectors = np.linalg.eigh(information / scales / scales[:, None])
-        roots = np.sqrt(np.maximum(values, _RIDGE))
-        targets = -(gradient[is_free] / scales) @ vectors / roots
-        limits = self._limits[:, is_free]
-        solved = lsq_linear((vectors * roots).T, targets, tuple(limits * scales), "bvls", 1e-14).x
-        reductions[is_free] = np.clip(solved / scales, *limits)
-        return reductions
+        return -np.log1p(-compute_step(log_change)), gradient
 
     def _compute_response(
         self, figures: FitFigures, dispersion: float, hessian: FloatArray, step: FloatArray

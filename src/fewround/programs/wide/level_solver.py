@@ -1,12 +1,18 @@
 """The inverse of the sparse block of the wide parameters, within their linear constraints."""
 
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Any
 
 import numpy as np
 from scipy import sparse
+from scipy.linalg.blas import dgemm
 
-from fewround.kernels.sparse_factors import invert_selected_entries, solve_factorization
+from fewround.kernels.sparse_factors import (
+    factorize_matrix,
+    invert_selected_entries,
+    solve_factorization,
+)
+from fewround.model.design.wide_terms import IndexArray
 from fewround.protocol.aggregate import FloatArray
 
 SparseMatrix = Any  # a `scipy.sparse.csr_array`
@@ -16,6 +22,48 @@ _SMALLEST_PIVOT = 1e-12  # as a share of its diagonal entry
 
 class SingularMatrixError(Exception):
     """A matrix is not positive definite, as far as float64 can tell."""
+
+
+class _FactorPattern:
+    """The order of elimination and the entries of L, for the entries of a symmetric `matrix`."""
+
+    def __init__(self, matrix: SparseMatrix) -> None:
+        import qdldl  # most wide models have a diagonal block
+
+        size = matrix.shape[0]
+        lower, _, order = qdldl.Solver(
+            sparse.csc_matrix(matrix + size * sparse.eye_array(size))
+        ).factors()
+        lower, self.order, self.ranks = (
+            sparse.csc_array(lower),
+            order.astype(np.uint32),
+            np.argsort(order),
+        )
+        self.starts, self.rows = lower.indptr.astype(np.uint32), lower.indices.astype(np.uint32)
+        counts = np.diff(lower.indptr)
+        self.column_length = int(counts.max()) + 1  # the largest, with its diagonal
+        self.addend_count = int(np.bincount(lower.indices).max(initial=0)) + 1
+        parents = np.append(lower.indices, 0)[lower.indptr[:-2]]
+        is_continued = (counts[:-1] == counts[1:] + 1) & (parents == np.arange(1, size))
+        self.supernodes = np.flatnonzero(np.r_[True, ~is_continued, True]).astype(np.uint32)
+        rows, columns = matrix.tocoo().coords
+        self.sources = np.flatnonzero(rows > columns)  # in the data of `matrix`
+        self.targets = self.find_entries(rows[self.sources], columns[self.sources])
+
+    def find_entries(self, rows: IndexArray, columns: IndexArray) -> IndexArray:
+        """Return the indices in L of some entries of the matrix beside its diagonal."""
+        ranks, size = self.ranks[np.array([rows, columns])], len(self.ranks)
+        indices = sparse.csc_array(
+            (np.arange(len(self.rows)), self.rows, self.starts), (size, size)
+        )
+        return np.asarray(indices[ranks.max(axis=0), ranks.min(axis=0)]) if len(rows) else rows
+
+
+@lru_cache(maxsize=2)  # a search for strengths factorizes many matrices of each factor
+def _analyze_pattern(starts: bytes, columns: bytes) -> _FactorPattern:
+    pointers, indices = np.frombuffer(starts, np.int32), np.frombuffer(columns, np.int32)
+    shape = (len(pointers) - 1,) * 2
+    return _FactorPattern(sparse.csr_array((np.ones(len(indices)), indices, pointers), shape))
 
 
 class LevelSolver:
@@ -40,29 +88,30 @@ class LevelSolver:
             self.log_determinant += 2 * float(np.log(root.diagonal()).sum())
 
     def _factorize_matrix(self, matrix: SparseMatrix) -> None:
-        import qdldl  # most wide models have a diagonal block
-
-        try:
-            lower, pivots, order = qdldl.Solver(sparse.csc_matrix(matrix)).factors()
-        except RuntimeError:
-            raise SingularMatrixError from None
-        if not (pivots > _SMALLEST_PIVOT * self.diagonal[order]).all():
+        matrix = sparse.csr_array(matrix)
+        arrays = (item.astype(np.int32).tobytes() for item in (matrix.indptr, matrix.indices))
+        self._pattern = pattern = _analyze_pattern(*arrays)
+        values, self._pivots = np.zeros(len(pattern.rows)), self.diagonal[pattern.order]
+        values[pattern.targets] = matrix.data[pattern.sources]
+        self._lower, self.addend_count = (
+            (pattern.starts, pattern.rows, values),
+            pattern.addend_count,
+        )
+        scratch = np.empty(pattern.column_length)
+        factorize_matrix(*self._lower, self._pivots, pattern.supernodes, scratch)
+        if not (self._pivots > _SMALLEST_PIVOT * self.diagonal[pattern.order]).all():
             raise SingularMatrixError
-        lower = sparse.csc_array(lower)
-        self._lower = lower.indptr.astype(np.uint32), lower.indices.astype(np.uint32), lower.data
-        self._pivots, self._order, self._ranks = np.array(pivots), order, np.argsort(order)
-        self.addend_count = int(np.bincount(lower.indices).max(initial=0)) + 1
 
     def solve(self, matrix: FloatArray) -> FloatArray:
         """Return the inverse times each column of `matrix`."""
         if self.is_diagonal:
             solved = matrix / self._pivots[:, None]
         else:
-            solved = np.ascontiguousarray(matrix[self._order])
-            solve_factorization(*self._lower, self._pivots, solved)
-            solved = solved[self._ranks]
+            solved = np.array(matrix, order="C")
+            solve_factorization(*self._lower, self._pivots, self._pattern.order, solved)
         if self._reduction.size:
-            solved -= self._reduction @ (self._reduction.T @ matrix)
+            products = matrix.T @ self._reduction
+            solved = dgemm(-1.0, products, self._reduction.T, 1.0, solved.T, overwrite_c=True).T
         return np.asarray(solved)
 
     def multiply_root(self, matrix: FloatArray) -> FloatArray:
@@ -72,7 +121,7 @@ class LevelSolver:
             return np.asarray(scaled)
         starts, rows, values = self._lower
         lower = sparse.csc_array((values, rows, starts), (len(scaled),) * 2)
-        return np.asarray((scaled + lower @ scaled)[self._ranks])
+        return np.asarray((scaled + lower @ scaled)[self._pattern.ranks])
 
     @cached_property
     def _selected_inverse(self) -> tuple[FloatArray, FloatArray]:
@@ -80,9 +129,9 @@ class LevelSolver:
         if self.is_diagonal:
             return 1 / self._pivots, np.zeros(0)
         diagonal, entries = np.empty(len(self._pivots)), np.empty(len(self._lower[2]))
-        scratch = np.zeros((len(diagonal), 2))
-        invert_selected_entries(*self._lower, self._pivots, diagonal, entries, scratch)
-        return diagonal[self._ranks], entries
+        supernodes, scratch = self._pattern.supernodes, np.empty(self._pattern.column_length**2)
+        invert_selected_entries(*self._lower, self._pivots, supernodes, diagonal, entries, scratch)
+        return diagonal[self._pattern.ranks], entries
 
     def compute_inverse_diagonal(self) -> FloatArray:
         return np.asarray(self._selected_inverse[0] - np.square(self._reduction).sum(axis=1))
@@ -97,7 +146,7 @@ class LevelSolver:
         reduction = self._reduction[rows]
         trace = diagonal[rows] @ part.diagonal() - np.vdot(reduction, part @ reduction)
         if (pairs := sparse.triu(part, 1, "coo")).nnz:
-            ranks = self._ranks[start + np.array(pairs.coords)]
-            inverse = sparse.csc_array((entries, *self._lower[1::-1]), (len(diagonal),) * 2)
-            trace += 2 * pairs.data @ inverse[ranks.max(axis=0), ranks.min(axis=0)]
+            trace += (
+                2 * pairs.data @ entries[self._pattern.find_entries(*np.add(pairs.coords, start))]
+            )
         return float(trace)

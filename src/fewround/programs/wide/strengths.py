@@ -11,7 +11,8 @@ import numpy as np
 
 from fewround.model.matrices import invert_nearly_diagonal, transform_symmetric
 from fewround.programs.newton.credibility_dispersion import FitFigures, estimate_dispersion
-from fewround.programs.newton.strength_search import Criterion, StrengthSearch
+from fewround.programs.newton.strength_search import CRITERION_TOLERANCE, Criterion, StrengthSearch
+from fewround.programs.wide.fisher_scoring import FisherScoring
 from fewround.programs.wide.information import Information
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective
@@ -21,6 +22,7 @@ from fewround.protocol.aggregate import FloatArray
 _STRENGTH_RANGE = (1e-8, 1e5)  # as multiples of the mean information of a term's coefficients
 _DENSE_STRENGTH_RANGE = (1e-13, 1e5)  # a smooth's mean is that of its smoothest curve
 _MODELLED_CHANGE = 10.0  # of a row's log information
+_SCORED_LOG_STEP_RANGE, _NEAR_LOG_STEP = (-3.0, 5.0), 0.05
 _ALTERNATION_LIMIT = 20
 _MAXIMUM_GAIN, _MAXIMUM_LOG_STEP = 5.0, 0.5  # of one extrapolation of the log dispersion
 _MINIMUM_LOG_STEP = 0.5  # of strengths toward a maximum at which the model is not valid
@@ -106,13 +108,17 @@ def _maximize_likelihood(
 
 
 class _Likelihood(StrengthSearch):
+    _log_step_tolerance = 1e-3  # half of a stationary change; a trial factorizes the levels
+
     def __init__(
         self, posterior: Posterior, information: Information, model: LinearModel, dispersion: float
     ) -> None:
         self._initial = self._latest = posterior
         self._information, self._model, self._dispersion = information, model, dispersion
         self._is_estimated = posterior.objective.is_estimated
-        lower, upper = list_log_limits(posterior.objective, information)[self._is_estimated].T
+        self._limits = list_log_limits(posterior.objective, information).T
+        self._scored_logs: dict[bytes, FloatArray] = {}  # by the logs from which a step starts
+        lower, upper = self._limits[:, self._is_estimated]
         super().__init__(lower, upper, np.ones(len(lower), np.bool_))
 
     def find_posterior(self) -> Posterior:
@@ -132,6 +138,15 @@ class _Likelihood(StrengthSearch):
         self._latest = create_posterior(objective, self._information)
         return self._latest
 
+    def _take_step(self, criterion: Criterion) -> Criterion | None:
+        """Try Fisher scoring first, unless the maximum is near."""
+        logs = self._scored_logs[criterion.logs.tobytes()]
+        if np.abs(logs - criterion.logs).max() > _NEAR_LOG_STEP:
+            trial = self._evaluate_likelihood(logs)
+            if trial is not None and trial.value < criterion.value - CRITERION_TOLERANCE:
+                return trial
+        return super()._take_step(criterion)
+
     def _evaluate_likelihood(self, logs: FloatArray) -> Criterion | None:
         logs = np.clip(logs, self._lower, self._upper)
         try:
@@ -141,9 +156,12 @@ class _Likelihood(StrengthSearch):
         objective, model = posterior.objective, self._model
         point = model.find_minimum(posterior)
         parts = multiply_each_penalty(objective, point)
-        gradient, hessian = differentiate_criterion(
-            posterior, point @ parts, parts.T @ posterior.curvature.solve(parts), self._dispersion
-        )
+        squares, overlaps = point @ parts, parts.T @ posterior.curvature.solve(parts)
+        gradient, hessian = differentiate_criterion(posterior, squares, overlaps, self._dispersion)
+        limits = np.clip(self._limits - np.log(objective.strengths), *_SCORED_LOG_STEP_RANGE)
+        scoring = FisherScoring(objective, point, squares, overlaps, limits)
+        changes = -np.log1p(-scoring.compute_reductions(gradient, self._dispersion))
+        self._scored_logs[logs.tobytes()] = logs + changes[self._is_estimated]
         score, totals = parts.sum(axis=1), objective.dense_weights.sum(axis=0)
         deviance = point @ score - (model.score + score) @ (point - model.origin)
         wide = slice(len(objective.dense_groups), None)
