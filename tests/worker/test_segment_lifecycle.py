@@ -13,6 +13,9 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.kernels.fused.execution import Execution
+from fewround.passes.binding.segment_levels import SegmentLevelsRequest
+from fewround.passes.refit.stored_binding import StoredBindingRequest
+from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.messages import ReleaseRequest, TaskFailure, count_rows
 from fewround.segments.buffers import BufferReader
 from fewround.segments.builder import SegmentBuilder
@@ -162,6 +165,33 @@ async def test_commit_of_a_night_packs_only_its_late_claims(create_worker):
     assert worker.records[-1].buffers[0] == former.buffers[0]
     assert worker.reader.list_cached_blocks() == {rows[0] for rows in restated + new}
     assert await worker.run_job(ranges[:-1] + restated + new) == ROW_COUNT
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("core_count", [1, 2])
+@pytest.mark.parametrize("is_hashed_here", [False, True])
+async def test_round_of_a_refit_finds_late_claims_in_their_segments(
+    create_worker, is_hashed_here, core_count
+):
+    worker = create_worker(core_count=core_count)
+    await worker.run_job(ranges := await commit_months(worker))
+    main_buffers = {record.buffers[0] for record in worker.records}
+    restated = worker.write_months([1], [4, 5], claim_version=1)
+    ranges = (*ranges[:-3], ranges[-2], *restated)
+    task = worker.create_task(request := create_stored_request(worker), ranges)
+    commits = [asyncio.create_task(worker.commit_rows(restated, False))] if is_hashed_here else []
+    reply, *_ = await asyncio.gather(worker.service.run_task(task), *commits)
+    result = unpack_result(reply.aggregate, request.create_result()).result
+    assert result.selected_row_count == count_rows(ranges)
+    choices, others = worker.planner.catalog.choose_segments(ranges)
+    assert not others
+    assert {choice.record.buffers[0] for choice in choices} == main_buffers
+    assert all(choice.is_selected.all() for choice in choices)
+
+
+def create_stored_request(worker):
+    design = worker.create_request().design
+    return StoredBindingRequest(SegmentLevelsRequest(design.specification, design.roles, ()))
 
 
 @run_in_event_loop

@@ -47,6 +47,10 @@ class HashSampleService:
         One that reads no files gets the saved samples of any ranges of its blocks. `may_pack` is
         False after a crash, since a commit must not fail for lack of a builder's memory.
         """
+        with self._tasks.segments.track_commit(task):
+            return await self._collect_samples(task, may_pack)
+
+    async def _collect_samples(self, task: Task, may_pack: bool) -> Contribution | TaskFailure:
         request = decode_request(task.request)
         assert isinstance(request, HashRequest)
         samples = await asyncio.to_thread(self._find_samples, task, request)

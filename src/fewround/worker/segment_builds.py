@@ -1,7 +1,7 @@
 """The steps that change one dataset's segments: builds, compactions and removals."""
 
 import time
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Hashable, Iterable, Sequence, Set
 from functools import partial
 from typing import Any
 
@@ -20,7 +20,7 @@ from fewround.worker.engine import IDLE_RANK
 from fewround.worker.idle import IdleQueue
 from fewround.worker.segments.catalog import Division, SegmentCatalog
 from fewround.worker.segments.compaction import list_fragmented_ranges
-from fewround.worker.segments.groups import divide_among_cores, group_ranges
+from fewround.worker.segments.groups import divide_among_cores, group_ranges, group_restated_ranges
 from fewround.worker.segments.records import Choice, Ranges, SegmentRecord
 from fewround.worker.segments.usage import DatasetUsage, serves_hints
 
@@ -80,12 +80,18 @@ class DatasetSegments:
         return PackRequest(hints, names or None, **options)
 
     def divide_build(self, ranges: Ranges, request: PackRequest) -> Division:
-        parts, core_count = [ranges], self._catalog.core_count
+        """The probable restatements of a segment form one group, on the core that has it."""
+        core_count = self._catalog.core_count
+        records = [] if request.is_replica else self.list_records()
+        restated = group_restated_ranges(ranges, records, self._find_files, not request.adds_rows)
+        grouped = {rows for _, group in restated for rows in group}
+        parts = [others := tuple(rows for rows in ranges if rows not in grouped)]
         if core_count > 1:
-            parts = divide_among_cores(ranges, self._find_files, core_count)
-        return Division(
-            [group_ranges(item, self._find_files, request.is_replica) for item in parts]
-        )
+            parts = divide_among_cores(others, self._find_files, core_count)
+        by_core = [group_ranges(item, self._find_files, request.is_replica) for item in parts]
+        for core_index, group in restated:
+            by_core[core_index].append(group)
+        return Division(by_core)
 
     def list_missing_ranges(self, ranges: Ranges, request: PackRequest) -> Ranges:
         """Return the rows that no segment serves, or none if they are too few for a build."""
@@ -93,17 +99,27 @@ class DatasetSegments:
         missing = self._omit_failed_ranges(missing, (request.hints, request.is_replica))
         return missing if count_rows(missing) >= MINIMUM_ROW_COUNT else ()
 
-    def may_restate_sources(self, ranges: Ranges) -> bool:
-        """Return whether one of `ranges` has the size of another source of an open segment."""
-        block_ids = {rows[0] for rows in ranges}
+    def take_restated_ranges(self, ranges: Ranges, kept: Set[RowRange] = frozenset()) -> Ranges:
+        """Return, only once, each of `ranges` with the size of a source that it may replace.
+
+        That is a source of an open segment, and not among the `kept` ones.
+        """
+        records = [record for record in self.list_records() if record.core_index is not None]
         sizes = {
-            stop - start
-            for record in self.list_records()
-            if record.core_index is not None
-            for (block_id, start, stop), digest in zip(record.sources, record.digests, strict=True)
-            if digest and block_id not in block_ids
+            rows[2] - rows[1]
+            for record in records
+            for rows, digest in zip(record.sources, record.digests, strict=True)
+            if digest and rows not in kept
         }
-        return any(stop - start in sizes for _, start, stop in ranges)
+        if not (ranges := tuple(rows for rows in ranges if rows[2] - rows[1] in sizes)):
+            return ()
+        packed = {rows for record in records for rows in record.sources}
+        ranges = self._omit_failed_ranges(tuple(x for x in ranges if x not in packed), "claims")
+        self._record_failure(ranges, "claims")
+        return ranges
+
+    async def enter_late_claims(self, ranges: Ranges, template: Task) -> None:
+        await self._pack_rows(ranges, self.create_request(adds_rows=False), template)
 
     async def load_segments(self) -> None:
         """Read and verify the segments of the latest job's rows, and pack those without one."""
@@ -172,6 +188,7 @@ class DatasetSegments:
         task = division.apply_to_task(self._create_task(request, template))
         former_records = self.list_records()
         known_ids = {record.id for record in former_records}
+        known_buffers = {buffer for record in former_records for buffer in record.buffers}
         for step in division.list_steps():
             reply = await self._queue.run_task(replace(task, ranges=step), task.rank)
             while isinstance(reply, TaskFailure) and reply.block_id in {rows[0] for rows in step}:
@@ -186,6 +203,7 @@ class DatasetSegments:
         remaining = RemainingRows(ranges)
         remaining.remove_ranges(rows for record in new for rows in record.sources)
         missing = remaining.list_ranges()
+        written = {buffer for record in new for buffer in record.buffers} - known_buffers
         logger.info(
             "segments_built",
             dataset=self._dataset,
@@ -193,7 +211,7 @@ class DatasetSegments:
             row_count=count_rows(ranges) - count_rows(missing),
             omitted_row_count=count_rows(missing),
             merged_row_count=sum(record.merged_row_count for record in new),
-            byte_count=sum(record.byte_count for record in new),
+            byte_count=sum(buffer.byte_count for buffer in written),
             seconds=round(time.monotonic() - start_time, 2),
         )
         return sum(map(len, division.groups_by_core))

@@ -3,8 +3,9 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Set
+from collections.abc import Iterator, Set
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -68,6 +69,8 @@ class SegmentPlanner:
         self._borrowing_jobs = LruCache[Ranges, set[str]](16)  # by the rows that they have decoded
         self._erased_ids: set[str] = set()  # of the segments that wait for their rewrite
         self._build_lock = asyncio.Lock()  # of the builds that do not wait for idle time
+        self._claims_lock = asyncio.Lock()  # so that the rounds of all models find the late claims
+        self._commits: dict[asyncio.Future[None], Ranges] = {}  # the rows of each running task
         self._resumed_call: asyncio.Task[None] | None = None
 
     def get_dataset(self, dataset: str) -> DatasetSegments:
@@ -101,6 +104,16 @@ class SegmentPlanner:
         """Return the blocks that a commit has packed, if no job has read the dataset since."""
         return set[str]().union(*(item.usage.committed_ids for item in self._datasets.values()))
 
+    @contextmanager
+    def track_commit(self, task: Task) -> Iterator[None]:
+        """A refit's round starts beside its commit, and waits for the segments of the same rows."""
+        self._commits[finished := asyncio.get_running_loop().create_future()] = task.ranges
+        try:
+            yield
+        finally:
+            del self._commits[finished]
+            finished.set_result(None)
+
     def create_commit_task(self, task: Task, request: HashRequest) -> Task:
         """Return a task that also packs the rows of a large delivery, whose next fit needs them.
 
@@ -118,7 +131,7 @@ class SegmentPlanner:
         if 2 * count_rows(missing) >= count_rows(task.ranges):
             segments.usage.committed_ids.update(rows[0] for rows in task.ranges)
             self._save_usages()
-        elif segments.may_restate_sources(task.ranges):
+        elif segments.take_restated_ranges(task.ranges):
             packing = replace(packing, adds_rows=False)
         else:
             return task
@@ -141,6 +154,8 @@ class SegmentPlanner:
         if borrowed := tuple(rows for rows in others if rows[0] in borrowed_ids):
             self._record_borrowed_rows(task, borrowed)
         own = tuple(rows for rows in others if rows[0] not in borrowed_ids)
+        if request.is_stored and own:
+            await self._enter_late_claims(task, own)
         if request.is_warming and count_rows(own) > self.cache_row_count:
             is_costly = not segments.usage.costly_names.isdisjoint(names)
             await self.pack_rows_now(task.dataset, own, task, has_costly_columns=is_costly)
@@ -219,6 +234,15 @@ class SegmentPlanner:
                     await self.get_dataset(record.dataset).erase_rows(record)
         finally:
             self._erased_ids.discard(record.id)
+
+    async def _enter_late_claims(self, task: Task, ranges: Ranges) -> None:
+        """`ranges` have no segment. Another holder may have hashed them."""
+        segments, members = self.get_dataset(task.dataset), set(ranges)
+        if commits := [key for key, rows in self._commits.items() if not members.isdisjoint(rows)]:
+            await asyncio.wait(commits)
+        async with self._claims_lock:
+            if restated := segments.take_restated_ranges(ranges, set(task.ranges)):
+                await segments.enter_late_claims(restated, task)
 
     def _record_task(self, task: Task, hints: SegmentHints) -> None:
         """A job's own rows are those of its largest task."""

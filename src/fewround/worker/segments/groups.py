@@ -10,7 +10,7 @@ from fewround.blocks.records import BlockFile
 from fewround.protocol.file_series import compute_series_key, group_series
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.schema import decode_schema
-from fewround.worker.segments.records import Ranges
+from fewround.worker.segments.records import Ranges, SegmentRecord
 
 FileFinder = Callable[[str], Sequence[BlockFile]]  # returns the copies of a block
 
@@ -64,6 +64,35 @@ def group_ranges(
     """
     parts = _divide_by_columns(ranges, find_files)
     return [group for part in parts for group in _join_series(_list_series(part), is_replica)]
+
+
+def group_restated_ranges(
+    ranges: Ranges, records: Sequence[SegmentRecord], find_files: FileFinder, includes_held: bool
+) -> list[tuple[int, Ranges]]:
+    """Return the core of each open segment, with the new ranges that may restate its sources.
+
+    Such a range is in one of its series, and has the size of a source whose file is gone, or with
+    `includes_held` of any source.
+    """
+    packed = {rows for record in records for rows in record.sources}
+    new, groups = [rows for rows in ranges if rows not in packed], []
+
+    def get_series_key(rows: RowRange) -> str:
+        return compute_series_key(files[0].path) if (files := find_files(rows[0])) else ""
+
+    for record in sorted(records, key=lambda record: record.id, reverse=True) if new else ():
+        sizes = {
+            stop - start
+            for (block_id, start, stop), digest in zip(record.sources, record.digests, strict=True)
+            if digest and (includes_held or not find_files(block_id))
+        }
+        if sizes and record.core_index is not None:
+            keys = set(map(get_series_key, record.sources)) - {""}
+            group = [x for x in new if x[2] - x[1] in sizes and get_series_key(x) in keys]
+            if members := set(group):
+                groups.append((record.core_index, tuple(group)))
+                new = [rows for rows in new if rows not in members]
+    return groups
 
 
 def _join_series(all_series: Iterable[tuple[Ranges, bool]], is_replica: bool) -> list[Ranges]:
