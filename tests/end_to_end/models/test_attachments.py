@@ -69,6 +69,14 @@ def test_saved_fit_needs_no_file(cluster, fit_path, tmp_path):
     np.testing.assert_allclose(pd.read_csv(tmp_path / "p.csv").prediction, pooled.mu, rtol=1e-3)
 
 
+def test_workers_score_with_a_table(cluster, fit_path, directory):
+    fit, where = Fit.load(fit_path), "lookup(postcode, zones.zone) == 'B'"
+    cluster.client.predict(fit, dataset="policies", output_dataset="prices", where=where)
+    scored = pd.concat(map(pd.read_parquet, directory.glob("state/output/*/prices/*.parquet")))
+    assert set(scored.id) == set(NIGHTS[0].merge(ZONES).query("zone == 'B'").id)
+    np.testing.assert_allclose(scored.prediction, fit.predict(scored), rtol=1e-12)
+
+
 def test_worker_downloads_a_table_once(cluster, fit_path, directory):
     def count_downloads():
         return cluster.get_node("north").log_path.read_text().count("attachment_downloaded")

@@ -37,7 +37,7 @@ def bind_references(expression: Expression, scope: ModelSpecification | None) ->
 def _find_digest(name: str, digests: Mapping[str, object], kind: str, extension: str) -> str:
     if not isinstance(digest := digests.get(name), str):
         message = (
-            f"The model has no {kind} {name!r}.{suggest_match(name, digests)} Name its file under"
+            f"There is no {kind} {name!r}.{suggest_match(name, digests)} Name its file under"
             f' [{kind}s] in the model file, as in {name} = "{name}.{extension}".'
         )
         raise RefusalError("invalid_model", message, [f"{kind}s"])
