@@ -17,10 +17,14 @@ from fewround.protocol import commit, impact, results, selection_results
 
 ROOT = Path(__file__).parents[1]
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
-LINKING_PAGES = [*PAGES, ROOT / "CHANGELOG.md", ROOT / "CONTRIBUTING.md"]
-LINKING_PAGES += [ROOT / "tests" / "README.md", ROOT / "benchmarks" / "README.md"]
+OTHER_PAGES = [ROOT / "CHANGELOG.md", ROOT / "CONTRIBUTING.md", *ROOT.glob("benchmarks/*.md")]
+LINKING_PAGES = [*PAGES, *OTHER_PAGES, ROOT / "tests" / "README.md"]
 LINKING_PAGES += sorted((ROOT / "journal").rglob("*.md"))
 MANUAL = "\n".join(page.read_text() for page in PAGES)
+GUIDE_INDEX = PAGES[0].read_text().split("### Guides")[1].split("### Reference")[0]
+GUIDES = re.findall(r"\(docs/([\w-]+\.md)\)", GUIDE_INDEX)
+# Their examples are not converted yet.
+UNCONVERTED_GUIDES = {"selection.md", "penalties.md", "review.md"}
 
 
 def read_prose(page):
@@ -53,9 +57,34 @@ def test_links_resolve(page):
         assert not anchor or anchor in list_anchors(target), link
 
 
+@pytest.mark.parametrize("page", [*PAGES, *OTHER_PAGES], ids=lambda page: page.name)
+def test_named_repository_paths_exist(page):
+    pattern = r"(?<![\w/])(?:benchmarks|deploy|journal|tests|tools)/[\w/-]+\.(?:py|sh|md|txt)"
+    paths = re.findall(pattern, page.read_text())
+    assert [path for path in paths if "NAME" not in path and not (ROOT / path).exists()] == []
+
+
 def test_readme_links_to_every_page():
     readme = PAGES[0].read_text()
     assert [page.name for page in PAGES[1:] if f"(docs/{page.name})" not in readme] == []
+
+
+def test_readme_has_at_most_900_words():
+    assert len(PAGES[0].read_text().split()) <= 900
+
+
+@pytest.mark.parametrize("name", sorted(set(GUIDES) - UNCONVERTED_GUIDES))
+def test_guide_begins_with_an_example_and_its_output(name):
+    text = (ROOT / "docs" / name).read_text()
+    first_section = "".join(re.split(r"^## ", text, flags=re.M)[:2])
+    assert re.search(r"^```sh\n((?!```).*\n)+```\n\n```text\n", first_section, re.M)
+
+
+def test_a_test_runs_the_examples_of_each_guide():
+    source = "".join(path.read_text() for path in (ROOT / "tests").rglob("test_*.py"))
+    page_lists = re.findall(r"check_examples\(\s*\[(.*?)\]", source, re.S)
+    run_pages = re.findall(r'"([\w-]+\.md)"', "".join(page_lists))
+    assert GUIDES and set(GUIDES) - set(run_pages) - UNCONVERTED_GUIDES == set()
 
 
 def test_journal_index_lists_every_decision_and_area_of_bugs():

@@ -16,7 +16,7 @@ def make_copies(cluster, command, exit_code=0):
     shutil.rmtree(directory / "plan", ignore_errors=True)
     words = "dataset", command, "claims", "--plan", "--output-dir", directory / "plan"
     plan = cluster.run_json(*words, exit_code=exit_code)
-    script = re.search(r"```sh\n(set -eu.*?)```", PAGE.read_text(), re.S)[1]
+    script = re.search(r"```bash\n(set -eu.*?)```", PAGE.read_text(), re.S)[1]
     script = script.replace("$source:/srv/fewround", f"{cluster.data_root}/$source")
     for target in {copy["target"] for copy in plan["copies"]}:
         functions = (

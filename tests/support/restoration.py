@@ -12,7 +12,7 @@ PAGE = Path(__file__).parents[2] / "docs" / "monitoring.md"
 
 
 def run_documented_steps(cluster, worker, destination):
-    script = re.search(r"```sh\n(.*?)```", PAGE.read_text(), re.S)[1].replace("w7", worker)
+    script = re.search(r"   ```sh\n(.*?)```", PAGE.read_text(), re.S)[1].replace("w7", worker)
     script = script.replace("$holder:/srv/fewround", f"{cluster.data_root}/$holder")
     script = script.replace("/srv/fewround/claims", str(destination))
     functions = f'fewround() {{ {shlex.join(COMMAND)} "$@"; }}\n'

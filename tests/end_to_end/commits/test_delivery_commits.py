@@ -132,7 +132,7 @@ def test_an_upload_must_have_its_digest_and_size(cluster):
 
 def test_the_http_example_commits(cluster, tmp_path):
     shutil.copy(Producer(cluster, "claims").write_delivery("n1", 1), tmp_path / "night.jsonl")
-    blocks = re.findall(r"```sh\n(.*?)```", (DOCS_DIRECTORY / "http-api.md").read_text(), re.S)
+    blocks = re.findall(r"```\w*sh\n(.*?)```", (DOCS_DIRECTORY / "http-api.md").read_text(), re.S)
     script = [*blocks[0].splitlines()[:2], *(block for block in blocks if "/uploads/" in block)]
     environment = create_environment(cluster.configuration_path)
     subprocess.run(["bash", "-euc", "\n".join(script)], cwd=tmp_path, env=environment, check=True)

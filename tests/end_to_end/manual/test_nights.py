@@ -1,4 +1,4 @@
-"""The examples of docs/nights.md run, and print what the page shows."""
+"""The examples of docs/nights.md and docs/dashboard.md run, and print what the pages show."""
 
 import pandas as pd
 
@@ -7,7 +7,7 @@ from tests.support.manual import check_examples
 
 
 def test_a_published_night_a_held_night_and_a_backfill(tmp_path):
-    check_examples(["deliveries.md", "nights.md"], tmp_path)
+    check_examples(["deliveries.md", "nights.md", "dashboard.md"], tmp_path)
     nights = {
         path.name: sorted(item.stem for item in path.iterdir())
         for path in (tmp_path / "fits").iterdir()

@@ -19,7 +19,7 @@ def test_steps_copy_a_file_with_brackets_in_its_name(tmp_path):
             write_table(create_table(500, seed), data_root / worker / f"claims/{name}.parquet")
     script = f'fewround() {{ {shlex.join(COMMAND)} "$@"; }}\n'
     script += f'rsync() {{ {find_program("rsync")} "$@"; }}\n'
-    script += re.search(r"```sh\n(.*?)```", PAGE.read_text(), re.S)[1]
+    script += re.search(r"   ```sh\n(.*?)```", PAGE.read_text(), re.S)[1]
     script = script.replace(":/srv/fewround", f":{data_root}/w0")
     script = script.replace("/srv/fewround", f"{data_root}/w7")
     (tmp_path / "shell").write_text('shift\nexec sh -c "$*"\n')
