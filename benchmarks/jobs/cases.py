@@ -65,8 +65,8 @@ def create_spline_case(age_term, mileage_term, **fields):
     return create_model_case(formula, data=data, **fields)
 
 
-def create_description_case(*tables):
-    options = {"by": list(tables), "response": "claim_count", **EXPOSURE} if tables else {}
+def create_description_case(*tables, response="claim_count"):
+    options = {"by": list(tables), "response": response, **EXPOSURE} if tables else {}
     check = checks.check_descriptions
     return create_model_case(kind="describe", job_options=options, check_results=check)
 
@@ -88,6 +88,16 @@ ADDED_TERMS = [
     *(f"{term}:vehicle_age" for term in FACTOR_TERMS[-4:]),
     *map(":".join, itertools.islice(itertools.combinations(FACTOR_TERMS[-6:], 2), 12)),
 ]
+CONSTRAINED_FORMULA = (
+    MAIN_FORMULA.replace(COVARIATES[0].name, MONOTONIC_TERM)
+    .replace(FACTOR_TERMS[0], f"C({FACTORS[0].name}, credibility=500)")
+    .replace(FACTOR_TERMS[1], f"bounded({FACTOR_TERMS[1]}, lower=-0.1, upper=0.1)")
+)
+TWO_WAY_FIELDS = {
+    "kind": "evaluate",
+    "job_options": {"by": [f"{FACTORS[0].name}:{factor.name}" for factor in FACTORS[1:4]]},
+    "check_results": checks.check_two_way_tables,
+}
 
 GROUPS = {
     "families": {
@@ -216,6 +226,33 @@ GROUPS = {
         "shape": create_model_case(
             f"I(2 * claim_count) ~ {RIGHT_SIDE}",
             EXPOSURE | {"family": "negative_binomial", "shape": "auto"},
+        ),
+    },
+    "filing": {
+        "plain": create_model_case(),
+        "constrained": create_model_case(CONSTRAINED_FORMULA),
+        "constrained_terms": create_model_case(
+            CONSTRAINED_FORMULA, kind="terms", check_results=checks.check_terms
+        ),
+        "interactions": create_model_case(
+            kind="terms",
+            job_options={"interactions": True},
+            check_results=checks.check_interactions,
+        ),
+        **{
+            name: create_model_case(
+                f"claim_amount ~ {RIGHT_SIDE}", EXPOSURE | {"family": "tweedie", "power": power}
+            )
+            for name, power in (("given_power", 1.5), ("power", "auto"))
+        },
+        "one_way_evaluation": create_model_case(
+            kind="evaluate", check_results=checks.check_evaluations
+        ),
+        "two_way_evaluation": create_model_case(**TWO_WAY_FIELDS),
+        "auc": create_model_case(EVENT_FORMULA, {"family": "binomial"}, **TWO_WAY_FIELDS),
+        "one_way_tables": create_description_case(*FACTOR_TERMS, *UNITS),
+        "three_responses": create_description_case(
+            *FACTOR_TERMS, *UNITS, response=["claim_count", "claim_amount", "claim_count > 0"]
         ),
     },
 }

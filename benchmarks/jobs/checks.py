@@ -1,5 +1,6 @@
 """Checks of the timed answers. Each takes a case, its results, its cluster and its data root."""
 
+import itertools
 import math
 
 import numpy as np
@@ -90,7 +91,7 @@ def check_descriptions(case, documents, cluster, data_root):
 def check_terms(case, documents, cluster, data_root):
     """Compare with a separate fit for each term. A score test only estimates that change."""
     client, (response, right_side) = Client(cluster.config), case.formula.split(" ~ ")
-    deviance, terms = fit_model(client, case).deviance, right_side.split(" + ")
+    deviance, terms = compute_penalized_deviance(fit_model(client, case)), right_side.split(" + ")
     added_terms = case.job_options.get("add")
     tolerances = {"rel_tol": 0.2, "abs_tol": 2} if added_terms else DEVIANCE_TOLERANCES
     for index, term in enumerate(added_terms or terms):
@@ -98,7 +99,46 @@ def check_terms(case, documents, cluster, data_root):
         other = fit_model(client, case, formula=f"{response} ~ {' + '.join(other_terms)}")
         for document in documents:
             change = document["terms"][index]["deviance_change"]
-            assert_close(term, change, abs(other.deviance - deviance), **tolerances)
+            expected = abs(compute_penalized_deviance(other) - deviance)
+            assert_close(term, change, expected, **tolerances)
+
+
+def compute_penalized_deviance(fit):
+    entries = fit.result.penalty.credibility if fit.result.penalty else ()
+    return fit.deviance + sum(
+        x.strength * (fit.params.filter(like=x.term) ** 2).sum() for x in entries
+    )
+
+
+def check_interactions(case, documents, cluster, data_root):
+    """Compare every tenth pair with a separate fit, whose change a score test only estimates."""
+    client = Client(cluster.config)
+    deviance = fit_model(client, case).deviance
+    for term in [entry["term"] for entry in documents[0]["terms"][::10]]:
+        other = fit_model(client, case, formula=f"{case.formula} + {term}")
+        for document in documents:
+            change = next(x["deviance_change"] for x in document["terms"] if x["term"] == term)
+            assert_close(term, change, deviance - other.deviance, rel_tol=0.2, abs_tol=2)
+
+
+def check_two_way_tables(case, documents, cluster, data_root):
+    """Compare the actual and the expected total of each cell of two factors, and any AUC."""
+    fit, rows = (
+        fit_model(Client(cluster.config), case),
+        read_pooled_rows(data_root, DATASET).to_pandas(),
+    )
+    rows = rows.assign(expected=fit.predict(rows), actual=rows.claim_count)
+    if is_binary := case.model.get("family") == "binomial":
+        rows["actual"] = rows.claim_count > 0
+        ranks = rows.expected.rank()[rows.actual]
+        auc = (ranks.mean() - (len(ranks) + 1) / 2) / (len(rows) - len(ranks))
+    for document in documents:
+        if is_binary:
+            assert_close("the AUC", document["auc"], auc, abs_tol=1e-4)
+        for table in document["two_way_tables"]:
+            sums = rows.groupby(table["axes"], observed=True)[["actual", "expected"]].sum()
+            for cell, key in itertools.product(table["cells"], sums.columns):
+                assert_close(f"{cell}", cell[key], sums[key][tuple(cell["labels"])], rel_tol=1e-3)
 
 
 def compute_held_out_deviance(client, document, condition):

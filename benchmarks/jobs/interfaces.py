@@ -18,7 +18,9 @@ def run_with_command(cluster, kind, options, fit):
     if kind == "recompute":
         words = ["verify", fit.job_id, "--recompute"]
     for name, value in options.items():
-        words += [f"--{name.replace('_', '-')}", *(value if isinstance(value, list) else [value])]
+        option = f"--{name.replace('_', '-')}"
+        for item in value if isinstance(value, list) else [value]:
+            words += [option] if item is True else [option, item]
     return cluster.run_command(*words)
 
 
