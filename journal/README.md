@@ -85,6 +85,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Errors and tests of the model that is filed](term-tests.md) | Current |
 | [Review: the dense check, evaluation without sorting, and offline verification](review.md) | Current |
 | [The report: effects from the design, and charts in percentages](report.md) | Current |
+| [Intervals of actual against expected, and the AUC](ratio-intervals.md) | Current |
 | [Impact analysis](impact-analysis.md) | Current |
 | [Attachments: tables, graphs and fits by digest](attachments.md) | Current |
 | [One query for two databases, and a workbook with a bound](export.md) | Current |

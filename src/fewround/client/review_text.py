@@ -87,6 +87,7 @@ def format_comparison(comparison: FitComparison) -> str:
     sections = [
         format_table(["Fit", "Job", "Dataset", "Snapshot", "Rows", "Deviance"], fits, 4),
         format_deviance_test(comparison.deviance_test),
+        comparison.holdout.describe_change() if comparison.holdout else "",
         "\n".join(map(escape_text, changes)),
         format_columns(tabulate_changes(comparison.coefficients)),
         format_columns(tabulate_directories(comparison.directories)),

@@ -70,6 +70,22 @@ class BlockComparison(Record, kw_only=True):
         return {x: getattr(self, x) for x in ("added", "removed", "rewritten", "renamed")}
 
 
+class HoldoutComparison(Record, kw_only=True):
+    score: str  # "deviance", or for a negative binomial "log-likelihood"
+    first: float
+    second: float
+    is_comparable: bool  # both are of the same rows, by the same formula
+
+    def describe_change(self) -> str:
+        if not self.is_comparable:
+            causes = "rows, response, weights, family or power"
+            return f"The holdouts differ in {causes}, and are not comparable."
+        return (
+            f"The holdout {self.score} changes by {self.second - self.first:+z,.2f}, from"
+            f" {self.first:,.2f} in the first fit to {self.second:,.2f} in the second."
+        )
+
+
 class FitComparison(Record, kw_only=True):
     first: ComparedFit
     second: ComparedFit
@@ -79,3 +95,4 @@ class FitComparison(Record, kw_only=True):
     coefficients: list[CoefficientChange]
     blocks: BlockComparison | None  # None if a compact manifest does not show the changes
     directories: list[PathChange]  # empty if a manifest is compact
+    holdout: HoldoutComparison | None = None  # if both fits have one

@@ -37,7 +37,7 @@ from fewround.protocol.comparison import (
     SettingChange,
 )
 from fewround.protocol.results import FitResult, ManifestBlock
-from fewround.results.deviance_test import compute_deviance_test
+from fewround.results.deviance_test import compare_holdouts, compute_deviance_test
 from fewround.results.merged_factors import merge_factors
 
 _CHANGE_KINDS = get_args(Change.__annotations__["kind"])
@@ -215,6 +215,7 @@ def compare_fits(first: FitResult, second: FitResult) -> FitComparison:
             if old_model.get(key) != new_model.get(key)
         },
         deviance_test=compute_deviance_test((first, old_design), (second, new_design)),
+        holdout=compare_holdouts((first, old_design), (second, new_design)),
         references=references,
         coefficients=coefficients,
         blocks=blocks,

@@ -4,7 +4,7 @@ from fewround.model.design.design import Design, Roles
 from fewround.model.design.type_conflicts import has_conflict, pair_column_types
 from fewround.model.formula.combinations import Feature, find_conflict
 from fewround.model.formula.parser import parse_model, parse_where
-from fewround.protocol.comparison import DevianceTest
+from fewround.protocol.comparison import DevianceTest, HoldoutComparison
 from fewround.protocol.results import FitResult, Manifest
 from fewround.protocol.schema import ColumnType
 from fewround.results.manifests import compute_row_digest
@@ -50,7 +50,23 @@ def compute_deviance_test(
     )
 
 
-def have_same_holdout(first: tuple[FitResult, Design], second: tuple[FitResult, Design]) -> bool:
+def compare_holdouts(
+    first: tuple[FitResult, Design], second: tuple[FitResult, Design]
+) -> HoldoutComparison | None:
+    if (old := first[0].holdout) is None or (new := second[0].holdout) is None:
+        return None
+    score, values = "deviance", (old.deviance, new.deviance)
+    if old.log_likelihood is not None and new.log_likelihood is not None:
+        score, values = "log-likelihood", (old.log_likelihood, new.log_likelihood)
+    return HoldoutComparison(
+        score=score,
+        first=values[0],
+        second=values[1],
+        is_comparable=_have_same_holdout(first, second),
+    )
+
+
+def _have_same_holdout(first: tuple[FitResult, Design], second: tuple[FitResult, Design]) -> bool:
     """Return whether both fits have a holdout deviance of the same rows, by the same formula."""
 
     def describe_holdout(fit: FitResult, design: Design) -> list[object]:
@@ -62,8 +78,7 @@ def have_same_holdout(first: tuple[FitResult, Design], second: tuple[FitResult, 
         return [*settings, *(item and item.expression for item in inputs)]
 
     return (
-        first[0].holdout is not None
-        and _have_same_rows(first[0].manifest, second[0].manifest)
+        _have_same_rows(first[0].manifest, second[0].manifest)
         and _have_same_readings(first[1].roles, second[1].roles)
         and describe_holdout(*first) == describe_holdout(*second)
     )

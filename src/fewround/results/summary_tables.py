@@ -200,7 +200,7 @@ def tabulate_shifts(shifts: Sequence[Shift]) -> Columns:
 
 
 def tabulate_changes(coefficients: Sequence["CoefficientChange"]) -> Columns:
-    """List the coefficients of only one fit, then the others by shift, or else by difference.
+    """List the coefficients of both fits by shift, or else by difference, and then the others.
 
     One that has changed although a constraint fixed it has no shift, and precedes those that have.
     The last column has the key "shift" or, if no coefficient has one, "difference".
@@ -209,7 +209,7 @@ def tabulate_changes(coefficients: Sequence["CoefficientChange"]) -> Columns:
     def get_rank(entry: "CoefficientChange") -> tuple[float, ...]:
         sizes = (math.inf if x is None else -abs(x) for x in (entry.shift, entry.difference))
         is_released = entry.first and entry.first.standard_error == 0 and entry.difference
-        return bool(entry.first and entry.second), not is_released, *sizes
+        return not (entry.first and entry.second), not is_released, *sizes
 
     entries = sorted(coefficients, key=get_rank)
     columns = {

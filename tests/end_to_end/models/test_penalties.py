@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import re
 
 import numpy as np
 import pytest
@@ -73,6 +74,24 @@ def test_commands_read_a_penalized_fit(deployment, name, tmp_path):
     assert comparison["deviance_test"] is None
     assert any(entry["shift"] is not None for entry in comparison["coefficients"]) == has_errors
     assert "Intercept" in cluster.run_command("compare", paths[name], paths["credibility"]).stdout
+
+
+def test_commands_estimate_a_power_and_print_diagnostics(deployment, tmp_path):
+    cluster, paths = deployment[0], [tmp_path / name for name in ("first.json", "second.json")]
+    options = ["--formula", "loss ~ area", "--family", "tweedie", "--power", "auto"]
+    assert "The power 1." in cluster.run_command("fit", "policies", *options).stdout
+    options = ["--family", "binomial", "--holdout", "age % 3 == 0"]
+    for path, terms in zip(paths, ("area", "area + code"), strict=True):
+        formula = ["--formula", f"has_claim ~ {terms}", "--output", path]
+        assert ", AUC 0." in cluster.run_command("fit", "policies", *options, *formula).stdout
+    text = cluster.run_command("evaluate", paths[0], "--by", "area:fuel").stdout
+    assert re.search(r"\nA +petrol .* \d\.\d{3} to \d\.\d{3}\n", text) and ", AUC 0." in text
+    text = cluster.run_command("compare", *paths).stdout
+    assert "The holdout deviance changes by" in text
+    assert text.index("area[T.B]") < text.index("code[T.10]")
+    responses = ["--response", "claims", "--response", "loss"]
+    text = cluster.run_command("describe", "policies", *responses, "--by", "fuel").stdout
+    assert re.search(r"Exposure +claims +claims rate +loss +loss rate\n", text)
 
 
 def test_terms_are_tested_at_the_strengths_and_the_constraints(deployment):

@@ -136,7 +136,7 @@ WIDE_CONFLICTS = (
     (Feature.ROBUST_COVARIANCE, "a robust `covariance`", "Omit it."),
     (Feature.ESTIMATED_SHAPE, "an estimated `shape`", "State the shape as a number."),
     (Feature.ESTIMATED_POWER, "an estimated `power`", "State the power as a number."),
-    (Feature.TERMS_COMMAND, "`terms`", "Compare fits by their `holdout`."),
+    (Feature.TERMS_COMMAND, "`terms`", "Read the fit's `term_tests`, or compare holdouts."),
 )
 
 

@@ -5,12 +5,10 @@ from dataclasses import replace
 from typing import Any
 
 from fewround.expressions.nodes import list_columns
-from fewround.model.design.saved import load_model
 from fewround.protocol.comparison import CoefficientChange, FitComparison
 from fewround.protocol.limits import list_broken_limits
 from fewround.protocol.results import FitResult
 from fewround.results.comparison import compare_fits
-from fewround.results.deviance_test import have_same_holdout
 from fewround.results.effects import NULL, Axis, FittedModel
 from fewround.results.inference_text import describe_inference, get_drift_unit, get_interval_name
 from fewround.results.report.charts import format_number
@@ -66,7 +64,7 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
             f" dispersion: {format_number(test.dispersion)},"
             f" p-value: {format_p_value(test.p_value)})."
         )
-    statements += _compare_holdouts(first, second)
+    statements += [comparison.holdout.describe_change()] if comparison.holdout else []
     if blocks is None:
         statements.append(UNKNOWN_BLOCK_CHANGES)
     else:
@@ -110,25 +108,6 @@ def describe_comparison(first: FitResult, second: FitResult) -> Page:
     sections = [section for section in sections if section.cards]
     formulas = list(dict.fromkeys(formulas))
     return Page("Comparison of two fits", subtitle, verdict, formulas, figures, sections)
-
-
-def _compare_holdouts(first: FitResult, second: FitResult) -> list[str]:
-    """Return a statement of both holdout scores, if both fits have a holdout."""
-    if first.holdout is None or second.holdout is None:
-        return []
-    if not have_same_holdout(*((fit, load_model(fit)[0]) for fit in (first, second))):
-        return ["The holdouts differ in rows, response, weights or family, and are not comparable."]
-    name, old, new = "deviance", first.holdout.deviance, second.holdout.deviance
-    if first.holdout.log_likelihood is not None and second.holdout.log_likelihood is not None:
-        name, old, new = (
-            "log-likelihood",
-            first.holdout.log_likelihood,
-            second.holdout.log_likelihood,
-        )
-    return [
-        f"The holdout {name} changes by {new - old:+z,.2f}, from {old:,.2f} in the first fit"
-        f" to {new:,.2f} in the second."
-    ]
 
 
 def _describe_fits(first: FitResult, second: FitResult, comparison: FitComparison) -> Section:
