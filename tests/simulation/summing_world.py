@@ -62,6 +62,7 @@ class SubtotalAudit(ExchangeAudit):
 
 class SummingWorld(World):
     faults = (*faults.FAULTS, kill_relay, kill_relays)
+    exchange_count, recovery_seconds = 3 * World.exchange_count, 3 * World.recovery_seconds
 
     def __init__(self, seed, worker_count):
         self.relays = defaultdict(Relay)  # by leader and index

@@ -63,6 +63,7 @@ class Store:
 class World:
     faults = faults.FAULTS
     exchange_count = EXCHANGE_COUNT
+    recovery_seconds = RECOVERY_SECONDS
 
     def __init__(self, seed, worker_count):
         self.random = random.Random(seed)
@@ -99,7 +100,7 @@ class World:
             self.schedule(self.random.random(), self._send_idle_heartbeat, worker)
         while len(self.store.results) < job_count or len(self.leaders) > 1:
             self.now, _, action, arguments = heapq.heappop(self._queue)
-            require(self.now < RECOVERY_SECONDS, "a job did not finish after the faults ended")
+            require(self.now < self.recovery_seconds, "a job did not finish after the faults ended")
             action(*arguments)
         return self.statistics
 
