@@ -522,7 +522,8 @@ async def test_steps_keep_segments_whole_and_ranges_can_be_released(create_worke
     await asyncio.sleep(0)
     (running,) = worker.service._running.values()
     assert [step for step, _ in running.steps] == [item.sources for item in worker.records[:2]]
-    release = worker.service.release_ranges(ReleaseRequest(task.token, 0, ranges[-4:]))
+    assert not worker.service.release_ranges(ReleaseRequest(task.token, 0, ranges[-4:])).ranges
+    release = worker.service.release_ranges(ReleaseRequest(task.token, 0, ranges[-3:]))
     assert set(release.ranges) == set(ranges[-3:])
     await worker.check_reply(task, request, await call)
 

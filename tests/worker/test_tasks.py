@@ -65,9 +65,9 @@ async def test_reply_lacks_exactly_the_released_ranges(site):
     service, task = site.start_worker(), site.create_task()
     call = asyncio.create_task(service.run_task(task))
     await asyncio.sleep(0)
-    release = service.release_ranges(
-        ReleaseRequest(task.token, 0, (site.ranges[0], *site.ranges[-3:]))
-    )
+    started = ReleaseRequest(task.token, 0, (site.ranges[0], site.ranges[-1]))
+    assert service.release_ranges(started).ranges == ()
+    release = service.release_ranges(ReleaseRequest(task.token, 0, site.ranges[-3:]))
     reply = await call
     assert set(release.ranges) == set(reply.released_ranges) == set(site.ranges[-3:])
     result = unpack_result(reply.aggregate, REQUEST.create_result())
@@ -82,8 +82,8 @@ async def test_step_that_waits_in_the_engine_can_be_released(site):
     call = asyncio.create_task(service.run_task(task))
     await asyncio.sleep(0)
     (running,) = service._running.values()
-    first, second = (ranges for ranges, _ in running.steps)
-    release = service.release_ranges(ReleaseRequest(task.token, 0, (*first, second[-1])))
+    _, second = (ranges for ranges, _ in running.steps)
+    release = service.release_ranges(ReleaseRequest(task.token, 0, second[-1:]))
     reply = await call
     assert release.ranges == reply.released_ranges == second[-1:]
     result = unpack_result(reply.aggregate, REQUEST.create_result())

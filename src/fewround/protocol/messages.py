@@ -106,7 +106,7 @@ class PreparationRequest(_Message, frozen=True):
 
 
 class ReleaseRequest(_Message, frozen=True):
-    """Asks a task to leave out those of `ranges` that it has not started. `Release` answers."""
+    """Asks a task to leave out `ranges`, unless it has started any of them. `Release` answers."""
 
     token: Token
     index: int

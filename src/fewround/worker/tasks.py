@@ -107,12 +107,13 @@ class TaskService:
         running, offered = self._running.get((request.token, request.index)), set(request.ranges)
         if running is None:
             return None
-        if len(running.steps) > 1 and not offered.isdisjoint(running.steps[-1][0]):
-            ranges, call = running.steps.pop()
-            call.cancel()
-            running.pending.extendleft(reversed(ranges))
-        running.released += offered.intersection(running.pending)
-        running.pending = deque(rows for rows in running.pending if rows not in offered)
+        waiting = running.steps[-1][0] if len(running.steps) > 1 else ()
+        if offered <= {*waiting, *running.pending}:
+            if not offered.isdisjoint(waiting):
+                running.steps.pop()[1].cancel()
+                running.pending.extendleft(reversed(waiting))
+            running.released += offered
+            running.pending = deque(rows for rows in running.pending if rows not in offered)
         return Release(request.token, request.index, tuple(running.released))
 
     async def _run_steps(

@@ -53,10 +53,10 @@ class Cluster:
     def send(self, worker, message):
         self.handle_event(events.MessageReceived(worker, message))
 
-    def start_exchange(self, job_id="job", quorum_share=None):
+    def start_exchange(self, job_id="job", quorum_share=None, blocks=None, is_commit=False):
         if job_id not in self.core.jobs:
-            snapshot = Snapshot("claims", "1", BLOCKS)
-            fields = {"priority": 0, "submitted_at": 0, "delay_timeout": 60}
+            snapshot = Snapshot("claims", job_id if blocks else "1", blocks or BLOCKS)
+            fields = {"priority": 0, "submitted_at": 0, "delay_timeout": 60, "is_commit": is_commit}
             self.handle_event(events.JobOpened(job_id=job_id, snapshot=snapshot, **fields))
         fields = {"request": b"", "digest": "", "reply_shape": (0, 0)}
         fields |= {"accepts_quorum": bool(quorum_share), "quorum_share": quorum_share or 1.0}
@@ -127,25 +127,79 @@ def test_task_without_progress_is_hedged_once_decoding_would_be_faster(cluster):
     assert all(len(hedge.borrowed_block_ids) == len(hedge.ranges) for hedge in hedges)
 
 
-@pytest.mark.parametrize("is_release_lost", [False, True])
-def test_idle_replicas_take_the_end_of_a_slow_task(cluster, is_release_lost):
+def offer_end_of_slow_task(cluster):
+    """Return the slow task, and its offers by worker."""
     task = leave_slow_task(cluster)
     cluster.report_progress(task, 0.2, 5 * ROW_COUNT)
-    [(_, request)] = cluster.take_messages(ReleaseRequest)
-    assert set(request.ranges) == set(sorted(task.ranges)[-len(request.ranges) :])
-    released = request.ranges[:-1]  # the worker has started the other range
-    if not is_release_lost:
-        cluster.send("slow", Release(task.token, task.index, released))
-    cluster.complete_task("slow", task, released)
+    return task, dict(cluster.take_messages(Task))
+
+
+@pytest.mark.parametrize("is_release_lost", [False, True])
+def test_idle_replicas_take_the_end_of_a_slow_task(cluster, is_release_lost):
+    task, offers = offer_end_of_slow_task(cluster)
+    offered = [rows for offer in offers.values() for rows in offer.ranges]
+    assert sorted(offered) == sorted(task.ranges)[-2:]
+    cluster.complete_task("fast", offers["fast"])
     cluster.handle_event(events.TimeElapsed(0.01))
-    for worker, hedge in cluster.take_messages(Task):
-        cluster.complete_task(worker, hedge)
+    [(worker, request)] = cluster.take_messages(ReleaseRequest)
+    assert (worker, request.ranges) == ("slow", tuple(offers["fast"].ranges))
+    if not is_release_lost:
+        cluster.send("slow", Release(task.token, task.index, request.ranges))
+    cluster.complete_task("slow", task, request.ranges)
     [result] = cluster.outputs
-    counted = sorted(rows for entry in result.contributions for rows in entry.ranges)
-    assert counted == [(block.id, 0, ROW_COUNT) for block in BLOCKS]
     assert not any(result.discarded.values())
-    following = cluster.start_exchange()
-    assert sum(count_rows(task.ranges) for task in following.values()) == len(BLOCKS) * ROW_COUNT
+    assert [len(x.ranges) for x in result.contributions if x.worker == "slow"] == [19]
+    assert cluster.list_counted_workers() == set(WORKERS)
+    assert set(cluster.start_exchange()["slow"].ranges) == set(task.ranges)
+
+
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_offer_that_is_late_or_not_released_delays_no_exchange(cluster, is_answered):
+    task, offers = offer_end_of_slow_task(cluster)
+    if is_answered:
+        cluster.complete_task("fast", offers["fast"])
+    cluster.handle_event(events.TimeElapsed(0.01))
+    assert len(cluster.take_messages(ReleaseRequest)) == is_answered
+    cluster.complete_task("slow", task)
+    assert [len(entry.ranges) for entry in cluster.outputs[0].contributions] == [20, 20, 20]
+    assert cluster.list_counted_workers() == set(WORKERS)
+    assert "other" in dict(cluster.take_messages(Cancellation))
+
+
+def test_offer_has_a_whole_series(cluster, monkeypatch):
+    paths = [f"month=2030-0{index % 5 + 1}/part-{index // 5:02d}.pq" for index in range(60)]
+    blocks = tuple(
+        Block(block.id, path, ROW_COUNT) for block, path in zip(BLOCKS, paths, strict=True)
+    )
+    files = sorted((block.path, block.id, ROW_COUNT) for block in blocks)
+    monkeypatch.setitem(globals(), "BLOCKS", blocks)
+    monkeypatch.setitem(globals(), "INVENTORY", Inventory(tuple(FileEntry(*x) for x in files)))
+    task, offers = offer_end_of_slow_task(cluster)
+    assert offers
+    for offer in offers.values():
+        parts = {int(rows[0]) // 5 for rows in offer.ranges}
+        assert set(offer.ranges) == {rows for rows in task.ranges if int(rows[0]) // 5 in parts}
+
+
+def test_rows_that_a_replica_hashed_in_a_commit_become_its_own(cluster):
+    cluster.start_exchange("scan")
+    cluster.handle_event(events.JobClosed("scan"))
+    blocks = tuple(Block(f"n{index}", f"n{index}.pq", ROW_COUNT) for index in range(6))
+    files = (*INVENTORY.files, *(FileEntry(x.path, x.id, ROW_COUNT) for x in blocks))
+    for worker in WORKERS:
+        cluster.send(worker, ScanReply(10**6, "claims", None, "w", Inventory(files)))
+    cluster.paused.update(WORKERS)  # their scans would report the earlier files
+    tasks = cluster.start_exchange("commit", blocks=blocks, is_commit=True)
+    cluster.handle_event(events.WorkerDisconnected("slow"))
+    cluster.handle_event(events.TimeElapsed(0.01))
+    takeovers = cluster.take_messages(Task)
+    assert {rows for _, task in takeovers for rows in task.ranges} == set(tasks.pop("slow").ranges)
+    for worker, task in [*tasks.items(), *takeovers]:
+        cluster.complete_task(worker, task)
+    cluster.handle_event(events.JobClosed("commit"))
+    cluster.handle_event(events.WorkerConnected("slow"))
+    following = cluster.start_exchange("fit", blocks=BLOCKS + blocks)
+    assert all(set(task.ranges) <= set(following[worker].ranges) for worker, task in takeovers)
 
 
 def test_replicas_that_compute_for_another_job_take_nothing(cluster):
@@ -161,7 +215,9 @@ def test_idle_replicas_take_rows_while_another_job_has_an_exchange(cluster):
     for worker in WORKERS[:2]:
         cluster.complete_task(worker, tasks[worker])
     cluster.report_progress(task, 0.2, 5 * ROW_COUNT)
-    assert [worker for worker, _ in cluster.take_messages(ReleaseRequest)] == ["slow"]
+    assert {(name, x.token) for name, x in cluster.take_messages(Task)} == {
+        (worker, task.token) for worker in WORKERS[:2]
+    }
 
 
 def test_returning_worker_gets_its_rows_back(cluster):

@@ -11,7 +11,7 @@ import sys
 NODE_MODULES = {"fewround.cluster.launcher", "fewround.worker.child"}
 LIMITS = {
     "coordinator.relays.listener": {"_DIRECT_WORKER_COUNT": 0, "_MAXIMUM_DEFAULT_RELAY_COUNT": 2},
-    "coordinator.core.stragglers": {"_MINIMUM_RANGE_ROWS": 1000},
+    "coordinator.core.offers": {"_MINIMUM_RANGE_ROWS": 1000},
     "coordinator.core.scheduler": {"_MINIMUM_PART_ROWS": 5000},
     "worker.tasks": {"_MINIMUM_STEP_ROWS_PER_CORE": 1000},
     "passes.stored_results": {"ENTRY_ROW_COUNT": 2**16},

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from typing import NamedTuple
 
 from fewround.coordinator.core.parts import Part
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskProgress
@@ -11,6 +12,14 @@ class TaskState(Enum):
     RUNNING = auto()
     SLOW = auto()  # it may be hedged, and a quorum does not wait for it
     SUPERSEDED = auto()  # its worker is not ready, so its rows have other tasks
+
+
+class RangeGroup(NamedTuple):
+    """Ranges of a task that move to another of their `holders` only together."""
+
+    ranges: list[RowRange]
+    holders: tuple[str, ...]
+    preceding_row_count: int  # that the task computes before them
 
 
 @dataclass(slots=True, eq=False)
@@ -27,19 +36,21 @@ class Assignment:
     was_suspect: bool = False  # its times may include a pause of its worker
     # Tasks that tile `part`. Their replies count only together, so that none invalidates this task.
     hedges: list["Assignment"] = field(default_factory=list)
-    original: "Assignment | None" = None  # of a hedge
-    reply: Contribution | None = None  # of a hedge, while it waits for the others
+    original: "Assignment | None" = None  # of a hedge or an offer
+    reply: Contribution | None = None  # of a hedge or an offer, until it counts
     # From its assignment or its worker's previous reply, whichever is later, until its own reply.
     service_seconds: float | None = None
     progress: TaskProgress | None = None
     reported_at: float = 0.0
     stalled_since: float = 0.0  # the value of `progress.seconds` when its row count last grew
-    # The recipient of each range in an unanswered `ReleaseRequest`.
-    offers: dict[RowRange, str] = field(default_factory=dict)
+    # Tasks with some of its last ranges. The reply of each counts if this task releases those.
+    offers: list["Assignment"] = field(default_factory=list)
+    unoffered_groups: list[RangeGroup] | None = None  # once it is late; the last rows come first
+    is_release_requested: bool = False  # of an offer
 
     @property
     def is_duplicated(self) -> bool:
-        """Whether another task has some of its rows."""
+        """Whether other tasks have all of its rows."""
         return bool(self.state is TaskState.SUPERSEDED or self.hedges or self.original)
 
     def record_progress(self, progress: TaskProgress, now: float) -> None:

@@ -121,12 +121,6 @@ class BlockLocations:
                 holders[position] = (*holders[position], *(name for name, _, _ in pieces))
         return holders
 
-    def sort_ranges(self, worker: str, ranges: Iterable[RowRange]) -> list[RowRange]:
-        """Return first the ranges that the worker computes last."""
-        others, files = dict.fromkeys(ranges, True), self.inventories[worker].files
-        ordered = [rows for rows in map(get_file_range, files) if others.pop(rows, False)]
-        return [*ordered, *others][::-1]
-
     def find_holders(self, ranges: Iterable[RowRange]) -> Iterator[tuple[RowRange, Sequence[str]]]:
         """Cut `ranges` at the boundaries of pieces, and yield each part with its holders."""
         remaining = iter(ranges)

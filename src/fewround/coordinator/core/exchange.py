@@ -20,6 +20,7 @@ from fewround.coordinator.core.events import (
     Send,
 )
 from fewround.coordinator.core.inventory_scan import RETRANSMISSION_SECONDS
+from fewround.coordinator.core.offers import choose_offers
 from fewround.coordinator.core.parts import Part, borrow_ranges, create_part
 from fewround.coordinator.core.reply_sums import HeldContribution, ReplySums, get_reply_shape
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
@@ -70,7 +71,6 @@ class ExchangeRun:
         self.error: str | None = None  # set once a failing worker has rows that no other can take
         self.failure_messages: dict[str, str] = {}  # by worker
         self.rows_per_second: dict[str, float] = {}
-        self.has_releases = False
         self.sums = ReplySums(request.reply_shape[0])
         self._policy = StragglerPolicy(request, job.snapshot.row_count, registry, locations)
         self._job = job
@@ -80,6 +80,7 @@ class ExchangeRun:
         self._budget = budget
         self._assignments: list[Assignment] = []
         self._hedged: list[Assignment] = []  # those with `hedges`
+        self._offers: list[Assignment] = []  # those that may still count
         # By worker and block id (None for every block), when it may be tried again.
         self._exclusions: dict[tuple[str, str | None], float] = {}
         # By worker and block id of an exclusion, the failed task's ranges of that block.
@@ -100,9 +101,11 @@ class ExchangeRun:
 
     @property
     def has_relieved_workers(self) -> bool:
-        """Whether rows may have left a worker that responds: for its speed, or for a failure."""
-        is_slow = any(x.state is TaskState.SLOW and not x.was_suspect for x in self._assignments)
-        return is_slow or self.has_releases or bool(self.failure_messages)
+        """Whether a worker that responds may have lost a task: for its speed, or for a failure."""
+        return bool(self.failure_messages) or any(
+            entry.state is TaskState.SLOW and not (entry.was_suspect or entry.is_takeover)
+            for entry in self._assignments
+        )
 
     @property
     def has_failed_tasks(self) -> bool:
@@ -142,7 +145,7 @@ class ExchangeRun:
         if message.index in self.accepted or assignment.reply:
             return Discard.DUPLICATE
         if message.released_ranges:  # its `Release` may have been lost
-            self._apply_release(assignment, message.released_ranges, {})
+            self._apply_release(assignment, message.released_ranges)
         if not message.aggregate.errors and (
             message.row_count != assignment.part.row_count
             or get_reply_shape(message) != self._request.reply_shape
@@ -155,14 +158,12 @@ class ExchangeRun:
         assignment.service_seconds = self._registry.record_reply(worker, assignment.assigned_at)
         if assignment.progress and assignment.progress.row_count == message.row_count:
             assignment.service_seconds = message.seconds  # its reply has waited for a grant
-        if assignment.part.borrowed_block_ids:
-            self._registry.record_borrowed_blocks(worker, assignment.part.borrowed_block_ids)
         if not (original := assignment.original):
             return self._accept_reply(assignment, message)
-        if assignment not in original.hedges:  # it was withdrawn
+        if assignment not in original.hedges + original.offers:  # it was withdrawn
             return Discard.OVERLAP
         assignment.reply = message
-        if all(hedge.reply for hedge in original.hedges):
+        if original.hedges and all(hedge.reply for hedge in original.hedges):
             self._promote_hedges(original)
         return None
 
@@ -172,19 +173,10 @@ class ExchangeRun:
         if entry and entry.worker == worker and is_current:
             entry.record_progress(progress, self._registry.now)
 
-    def record_release(self, worker: str, message: Release) -> list[Send]:
-        """Give the released ranges to the workers for which they were requested."""
+    def record_release(self, worker: str, message: Release) -> None:
         entry = self.outstanding.get(message.index)
-        if not (entry and entry.worker == worker and self.coverage.is_current(message.token)):
-            return []
-        offers, entry.offers = entry.offers, {}
-        offers = {
-            rows: name
-            for rows, name in offers.items()
-            if self._is_ready(name) and not entry.is_duplicated
-        }
-        parts = self._apply_release(entry, message.ranges, offers)
-        return [self._create_task(name, part) for name, part in parts.items()]
+        if entry and entry.worker == worker and self.coverage.is_current(message.token):
+            self._apply_release(entry, message.ranges)
 
     def record_failure(self, worker: str, message: TaskFailure) -> None:
         if not self.coverage.is_current(message.token) or not self._is_assigned(worker, message):
@@ -224,9 +216,7 @@ class ExchangeRun:
                 instructions.append(self._send_task(entry))
         if self._exclusions:
             busy_workers = {*busy_workers, *(name for name, _ in self._exclusions)}
-        for entry in self._policy.choose_releases(self.outstanding.values(), busy_workers):
-            request = ReleaseRequest(self.coverage.token, entry.task.index, tuple(entry.offers))
-            instructions.append(Send(entry.worker, request))
+        instructions += self._review_offers() + self._start_offers(busy_workers)
         self._policy.mark_slow_tasks(self.outstanding.values())
         instructions += self._review_hedges()
         if any(retry_at <= now for retry_at in self._exclusions.values()):
@@ -243,6 +233,11 @@ class ExchangeRun:
     def record_timings(self) -> None:
         """Compare the workers' speeds, once the exchange has closed."""
         self._policy.record_timings(entry for entry in self._assignments if not entry.is_takeover)
+
+    def list_takeovers(self) -> dict[RowRange, str]:
+        """Return the worker of each counted range that the plan had given to another."""
+        entries = (self._assignments[index] for index in self.accepted)
+        return {rows: entry.worker for entry in entries if entry.is_takeover for rows in entry.part}
 
     def cancel_tasks(self, indices: Iterable[int]) -> list[Send]:
         return [
@@ -312,10 +307,13 @@ class ExchangeRun:
                 )
             ):
                 withdrawn += self._remove_hedges(entry)
-        for hedge in withdrawn:
-            if hedge.reply:
-                hedge.reply.aggregate.sums = NO_SUMS  # it can no longer count
-        return self.cancel_tasks(self.outstanding.keys() & {x.task.index for x in withdrawn})
+        return self._withdraw_tasks(withdrawn)
+
+    def _withdraw_tasks(self, entries: Sequence[Assignment]) -> list[Send]:
+        for entry in entries:
+            if entry.reply:
+                entry.reply.aggregate.sums = NO_SUMS  # it can no longer count
+        return self.cancel_tasks(self.outstanding.keys() & {x.task.index for x in entries})
 
     def _promote_hedges(self, entry: Assignment) -> None:
         """Make the hedges of `entry` ordinary tasks, and count the replies that they have."""
@@ -331,26 +329,60 @@ class ExchangeRun:
         hedges, entry.hedges = entry.hedges, []
         return hedges
 
-    def _apply_release(
-        self, entry: Assignment, ranges: Iterable[RowRange], offers: dict[RowRange, str]
-    ) -> dict[str, Part]:
-        """Take `ranges` out of the task's part. Return those in `offers`, by worker."""
+    def _start_offers(self, busy_workers: Set[str]) -> list[Send]:
+        instructions: list[Send] = []
+        tasks = list(self.outstanding.values()) if self.accepted else []
+        for entry, holder, ranges in choose_offers(
+            tasks, busy_workers, self._registry, self._locations
+        ):
+            if self._policy.transfer_budget <= 0:
+                break
+            self._policy.transfer_budget -= count_rows(ranges)
+            instructions.append(self._create_task(holder, borrow_ranges(ranges)))
+            (offer := self._assignments[-1]).original = entry
+            entry.offers.append(offer)
+            self._offers.append(offer)
+        return instructions
+
+    def _review_offers(self) -> list[Send]:
+        """Request the ranges of each answered offer, and withdraw the offers to ended tasks."""
+        instructions, withdrawn = list[Send](), list[Assignment]()
+        for offer in self._offers:
+            entry = cast(Assignment, offer.original)
+            if entry.task.index not in self.outstanding:
+                withdrawn.append(offer)
+            elif offer.reply and not offer.is_release_requested:
+                offer.is_release_requested = True
+                request = ReleaseRequest(self.coverage.token, entry.task.index, tuple(offer.part))
+                instructions.append(Send(entry.worker, request))
+        for offer in withdrawn:
+            self._remove_offer(offer)
+        return instructions + self._withdraw_tasks(withdrawn)
+
+    def _remove_offer(self, offer: Assignment) -> None:
+        self._offers.remove(offer)
+        cast(Assignment, offer.original).offers.remove(offer)
+
+    def _apply_release(self, entry: Assignment, ranges: Iterable[RowRange]) -> None:
+        """Take `ranges` out of the task's part, and count the offers that have them."""
         released = set(ranges).intersection(entry.part)
         if not 0 < len(released) < len(entry.part):
-            return {}
-        groups: dict[str, list[RowRange]] = {}
-        for rows in sorted(released):
-            groups.setdefault(offers.get(rows, ""), []).append(rows)
-        parts = {name: borrow_ranges(group) for name, group in groups.items()}
+            return
+        offers = [
+            offer for offer in entry.offers if offer.reply and released.issuperset(offer.part)
+        ]
+        rest = borrow_ranges(sorted(released.difference(*(offer.part for offer in offers))))
         kept = [rows for rows in entry.part if rows not in released]
         borrowed_ids = set(entry.part.borrowed_block_ids).intersection(rows[0] for rows in kept)
         part = create_part(kept, sorted(borrowed_ids))
-        self.coverage.divide_part(entry.part, [part, *parts.values()])
-        entry.part, self.has_releases = part, True
-        self._policy.transfer_budget -= count_rows(released)
-        if parts.pop("", None):
+        self.coverage.divide_part(entry.part, [part, rest, *(offer.part for offer in offers)])
+        entry.part = part
+        for offer in offers:
+            self._remove_offer(offer)
+            offer.original = None
+            self._accept_reply(offer, cast(Contribution, offer.reply))
+        if rest:
             self._scheduled_version = None
-        return parts
 
     def _is_assigned(self, worker: str, message: Contribution | TaskFailure) -> bool:
         is_known = 0 <= message.index < len(self._assignments)

@@ -5,6 +5,7 @@ from collections.abc import Set
 
 from msgspec.structs import replace
 
+from fewround.coordinator.core import owners
 from fewround.coordinator.core.assignments import TaskState
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.events import (
@@ -19,7 +20,6 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.exchange import ExchangeRun
 from fewround.coordinator.core.inventory_scan import InventoryScan
-from fewround.coordinator.core.parts import merge_parts
 from fewround.coordinator.core.planner import AssignmentPlan, AssignmentPlanner
 from fewround.coordinator.core.reasons import (
     describe_removed_blocks,
@@ -282,15 +282,14 @@ class JobRun:
         coverage = exchange.coverage
         if self._covers_snapshot:
             self._registry.speed_estimates.record_rates(exchange.rows_per_second)
-        if self._covers_snapshot and not self.job.is_commit:
+        if self.job.is_commit:
+            owners.move_ranges(self._locations.update_index(), exchange.list_takeovers())
+        elif self._covers_snapshot:
             exchange.record_timings()
         if self._covers_snapshot and not self._is_plan_valid(exchange):
             parts = [(entry.worker, entry.ranges) for entry in accepted] + skipped
             unassigned_rows = coverage.get_uncovered_rows({id(part) for _, part in skipped})
-            # Parts merge only after a release, since a worker keeps the pilot's sample by part.
-            self._plan = AssignmentPlan(
-                merge_parts(parts) if exchange.has_releases else parts, unassigned_rows
-            )
+            self._plan = AssignmentPlan(parts, unassigned_rows)
         self.exchange, self.delay_reason, self._delayed_seconds = None, None, 0.0
         return [
             *cancellations,

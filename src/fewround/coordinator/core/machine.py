@@ -182,8 +182,8 @@ class Core:
                 exchange = self.jobs[token.job_id].exchange
                 return [*exchange.repeat_task(worker, message)] if exchange else []
             case Release(token) if token.job_id in self.jobs:
-                exchange = self.jobs[token.job_id].exchange
-                return [*exchange.record_release(worker, message)] if exchange else []
+                if exchange := self.jobs[token.job_id].exchange:
+                    exchange.record_release(worker, message)
             case ScanReply() if message.dataset in self._locations:
                 locations = self._locations[message.dataset]
                 self.registry.version += locations.record_scan(worker, message)

@@ -24,6 +24,13 @@ def set_owners(index: BlockIndex, workers: Mapping[RowRange, str]) -> None:
     index.owners[starts] = list(map(index.workers.number_worker, workers.values()))
 
 
+def move_ranges(index: BlockIndex, workers: Mapping[RowRange, str]) -> None:
+    """Like `set_owners`, and the next plan assigns those blocks again."""
+    if workers:
+        set_owners(index, workers)
+        index.is_changed[index.add_starts(workers)[0]] = True
+
+
 def add_owners(index: BlockIndex, workers: Mapping[RowRange, str]) -> None:
     """Set the owners of those ranges that have none."""
     _, starts = index.add_starts(workers)

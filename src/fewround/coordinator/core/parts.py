@@ -142,15 +142,3 @@ def create_part(ranges: Iterable[RowRange], borrowed_block_ids: Iterable[str]) -
 
 def borrow_ranges(ranges: Collection[RowRange]) -> Part:
     return create_part(ranges, (block_id for block_id, _, _ in ranges))
-
-
-def merge_parts(parts: Iterable[tuple[str, Part]]) -> list[tuple[str, Part]]:
-    """Return one part for each worker."""
-    merged: dict[str, Part] = {}
-    for worker, part in parts:
-        if other := merged.get(worker):
-            borrowed_block_ids = other.borrowed_block_ids + part.borrowed_block_ids
-            part = other.apply_changes((), part)
-            part.borrowed_block_ids = borrowed_block_ids
-        merged[worker] = part
-    return list(merged.items())

@@ -1,4 +1,4 @@
-"""Which tasks an exchange hedges, shortens or does without (journal/stragglers.md).
+"""Which tasks an exchange hedges or does without (journal/stragglers.md).
 
 Every estimate uses the time for which a task has had a core. Time in a worker's queue says that
 the cluster is busy, and then a replica is no faster.
@@ -6,7 +6,7 @@ the cluster is busy, and then a replica is no faster.
 
 import math
 import statistics
-from collections.abc import Collection, Iterable, Iterator, Set
+from collections.abc import Collection, Iterable
 from itertools import islice
 
 from fewround.coordinator.core.assignments import Assignment, TaskState
@@ -15,7 +15,6 @@ from fewround.coordinator.core.events import ExchangeRequested
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.core.slow_workers import TaskTiming
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
-from fewround.protocol.messages import RowRange
 
 # Ready workers lose at most this share of the snapshot's rows in an exchange, plus one task.
 _TRANSFER_BUDGET = 0.25
@@ -29,10 +28,6 @@ _DECODING_SECONDS_PER_ROW = 80e-9  # includes the pass; a replica rarely has the
 _SLOW_FACTOR = 2.0
 _SLOW_SLACK_SECONDS = 0.5
 _SAMPLED_RANGE_COUNT = 64  # of a slow task, to count the workers that would share its hedge
-_TRANSFER_SECONDS = 0.03  # of the messages that move rows to another worker
-_MINIMUM_REMAINING_SECONDS = 0.12  # below it, a transfer saves less than `_TRANSFER_SECONDS`
-_MINIMUM_RANGE_ROWS = 100_000  # smaller files are cached in groups, which a transfer would break
-_MAXIMUM_RELEASE_COUNT = 24  # in one tick; each costs the coordinator several messages
 
 
 class StragglerPolicy:
@@ -109,33 +104,6 @@ class StragglerPolicy:
                 if has_quorum_rows or self._is_hedge_faster(entry, seconds_per_row):
                     entry.state = TaskState.SLOW
 
-    def choose_releases(
-        self, outstanding: Collection[Assignment], busy_workers: Set[str]
-    ) -> Iterator[Assignment]:
-        """Set `offers` of the longest tasks, for holders that have no task of any job."""
-        now = self._registry.now
-        stragglers = [
-            (seconds, entry)
-            for entry in (outstanding if self._seconds_per_row else ())
-            if entry.progress and entry.progress.row_count and not entry.is_duplicated
-            if (seconds := entry.estimate_remaining_seconds(now)) > _MINIMUM_REMAINING_SECONDS
-        ]
-        if not stragglers:
-            return
-        stragglers.sort(key=lambda item: item[0], reverse=True)
-        idle_workers = set(self._registry.list_active_workers()) - busy_workers
-        for entry in outstanding:
-            idle_workers.difference_update(entry.offers.values())
-        finish_times = {name: 0.0 for name in idle_workers if not self._registry.is_suspect(name)}
-        seconds_per_row = statistics.median(self._seconds_per_row)
-        for seconds, entry in stragglers[: _MAXIMUM_RELEASE_COUNT if finish_times else 0]:
-            if seconds < stragglers[0][0] / 2 or self.transfer_budget <= 0:
-                break  # this task does not end the exchange
-            if not entry.offers:
-                entry.offers = self._choose_offers(entry, seconds_per_row, finish_times)
-                if entry.offers:
-                    yield entry
-
     def record_timings(self, tasks: Iterable[Assignment]) -> None:
         """Report the plan's `tasks` of a closed exchange."""
         now, timings = self._registry.now, []
@@ -158,36 +126,3 @@ class StragglerPolicy:
         holders = {name for _, names in self._locations.find_holders(ranges) for name in names}
         seconds = entry.part.row_count * max(seconds_per_row, _DECODING_SECONDS_PER_ROW)
         return entry.estimate_remaining_seconds(self._registry.now) * (len(holders) - 1) > seconds
-
-    def _choose_offers(
-        self, entry: Assignment, seconds_per_row: float, finish_times: dict[str, float]
-    ) -> dict[RowRange, str]:
-        """Return the last ranges that an idle holder would finish before the task, with the holder.
-
-        `finish_times` has the seconds of work already given to each idle worker, and is updated.
-        """
-        assert entry.progress
-        has_large_range = entry.part.largest_row_count >= _MINIMUM_RANGE_ROWS
-        ranges = self._locations.sort_ranges(entry.worker, entry.part) if has_large_range else []
-        whole_ranges, offers = set(ranges), {}
-        own_seconds_per_row = entry.progress.seconds / entry.progress.row_count
-        remaining = retained = entry.estimate_remaining_seconds(self._registry.now)
-        for row_range, holders in self._locations.find_holders(ranges):
-            if row_range not in whole_ranges:
-                continue
-            block_id, start, stop = row_range
-            own_seconds = (stop - start) * own_seconds_per_row
-            remaining -= own_seconds
-            if remaining < _TRANSFER_SECONDS:  # the worker will have started this range
-                break
-            best_time, best_holder = math.inf, ""
-            for name in holders if stop - start >= _MINIMUM_RANGE_ROWS else ():
-                if name in finish_times:
-                    is_cached = self._registry.has_borrowed_block(name, block_id)
-                    floor = 0.0 if is_cached else _DECODING_SECONDS_PER_ROW
-                    time = finish_times[name] + (stop - start) * max(seconds_per_row, floor)
-                    best_time, best_holder = min((best_time, best_holder), (time, name))
-            if best_time + _TRANSFER_SECONDS < retained - own_seconds / 2:
-                offers[row_range], finish_times[best_holder] = best_holder, best_time
-                retained -= own_seconds
-        return offers

@@ -2,13 +2,11 @@
 
 import heapq
 import math
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from fewround.coordinator.core.slow_workers import SlowWorkers
 from fewround.coordinator.core.speeds import SpeedEstimates
-from fewround.lru import LruCache
 from fewround.protocol.messages import IDLE_HEARTBEAT_SECONDS, Heartbeat
 
 _PROBE_SECONDS = 0.04  # a worker that owes a reply is probed after this much silence
@@ -26,7 +24,6 @@ SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
 BRIEF_SILENCE_SECONDS = 15.0  # a commit waits this long for the scan of a worker that it needs
 _OWN_CACHE_SHARE = 0.85  # the rest of a cache is for the rows of a failed or slow worker
 _MAXIMUM_WARMING_SHARE = 0.125  # the replicas' caches have no room for the rows of more workers
-_BORROWED_BLOCK_COUNT = 12  # about what fits in a cache beside the worker's own blocks
 
 
 class Liveness(Enum):
@@ -73,9 +70,6 @@ class _Worker:
     is_suspect: bool = False
     liveness: Liveness = Liveness.READY
     is_warming_up: bool = False
-    borrowed_block_ids: LruCache[str, None] = field(
-        default_factory=lambda: LruCache(_BORROWED_BLOCK_COUNT)
-    )
 
 
 class WorkerRegistry:
@@ -225,14 +219,6 @@ class WorkerRegistry:
             worker.probed_at = self.now
             worker.unanswered_since = min(worker.unanswered_since, self.now)
         return names
-
-    def record_borrowed_blocks(self, name: str, block_ids: Iterable[str]) -> None:
-        for block_id in block_ids:
-            self._workers[name].borrowed_block_ids.put_value(block_id, None)
-
-    def has_borrowed_block(self, name: str, block_id: str) -> bool:
-        """Return whether the worker probably has the block's columns cached."""
-        return block_id in self._workers[name].borrowed_block_ids
 
     def _set_liveness(self, worker: _Worker, liveness: Liveness) -> None:
         worker.is_suspect = liveness is not Liveness.READY
