@@ -133,7 +133,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [A plan that changes by its difference](incremental-plan.md) | Superseded by [Blocks by integer index, and checkpoints](block-indices.md) |
 | [The order of jobs on a busy cluster](scheduling.md) | Current |
 | [Probes, suspects and hedges](probes.md) | Current |
-| [Busy clusters and slow machines](stragglers.md) | Current |
+| [Busy clusters and slow machines](stragglers.md) | Current, except that [offers](where-time-goes.md#the-hard-case-rows-that-move-to-a-replica-without-a-segment) replace the choice of releases |
 | [Brief absences, restarts and failovers on a busy cluster](restarts.md) | Current, except that [The life of a segment in a worker](segment-lifecycle.md) replaces the warm-up, and [Jobs that resume under a new leader](resumption.md) the restart of jobs |
 | [Jobs that resume under a new leader](resumption.md) | Current |
 | [A leader or a worker that is alive, but slow](slow-nodes.md) | Current |

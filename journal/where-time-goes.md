@@ -9,3 +9,76 @@ no other worker to wait for. Only separate machines can answer these questions:
 2. Which phase of a night takes the time, and are the machines computing or waiting in it?
 
 The smallest cluster that answers them has the main job's 40 billion rows on 100 one-core workers.
+
+## The method
+
+The cluster had 100 shared virtual machines with one AMD EPYC core and 4 GiB each, three four-core coordinators with etcd, TLS, and round
+trips of 2 ms. The book had 40 billion policy-months in 40,800 monthly files of 70 columns, with two replicas. A night has 816 files, of which half are
+new and half have late claims. [`benchmarks/machines`](../benchmarks/README.md#many-machines) writes the files, traces the nodes and prints the tables.
+
+A phase's times are those at which the leader had the last reply of half, 90% and all of the workers, in seconds since the client began.
+The shares are of all workers' time, from the end of the previous phase until that 90%. They come from each process's CPU clock and its machine's
+counters. "Sending" is the machine's CPU time outside the worker, which is the kernel and the network's tunnel. "Stolen" is time for which the host ran another machine.
+
+| Speed of a worker | Slowest | 10% | Median | Fastest |
+|---|---|---|---|---|
+| Matrix product, GFLOP/s | 19 | 31 | 41 | 50 |
+| Memory, GB/s | 5.9 | 17 | 23 | 31 |
+| zstd, GB/s of output | 0.20 | 0.47 | 0.59 | 0.88 |
+| Disk, GB/s | 0.52 | 1.7 | 2.4 | 3.4 |
+
+**The limit of a night is 0.5 s,** on the median machine with even shares. Each new file must be decompressed once, because a commit hashes whole
+rows. That is 8.2 files or 250 MB of pages on each worker: 0.43 s. Their identities and one pass over them add 0.05 s, and the messages and two writes to etcd 0.02 s.
+Reading them takes 0.07 s, and can overlap.
+
+**The limit of a new formula is 0.2 s.** A worker has 57 million merged rows, and each needs at least 26 multiply-adds, so a round takes 0.073 s. The method has two
+rounds and a sample, and three exchanges.
+
+## The first table
+
+This is commit 2ad26347. **A night took 10.1, 10.4 and 10.2 s, which is 20 times the limit.** The table is of the second.
+
+| Phase | Sent | 50% | 90% | Last | Computing | Sending | Disk | Stolen | Waiting for its task | Waiting for other workers |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Upload of the delivery, and scan | 1.11 | 1.29 | 1.47 | 1.66 | 11% | 5% | 1% | 4% | 69% | 10% |
+| Hashes of the new rows | 1.84 | 3.32 | 4.13 | 4.86 | 75% | 10% | 1% | 4% | 7% | 3% |
+| Round, with stored sums | 1.85 | 5.13 | 8.33 | 8.93 | 16% | 4% | 0% | 3% | 9% | 68% |
+| Statistics of the delivery | 8.98 | 9.14 | 9.32 | 9.79 | 43% | 3% | 0% | 4% | 12% | 39% |
+| The result is saved and judged | | | | 10.44 | | | | | | |
+
+- **Busy:** a typical worker computed for 2.9 s. The hashes took 1.25 s, and the round 1.45 s, because it read each segment with a restated file again.
+- **The tail:** the round ended 3.8 s after half of the workers had. The last worker's host took 2.9 of its 7.1 s. Of the next six, one lost 2.2 s in that way, and five
+  needed 4.4 to 5.2 core-seconds instead of 2.7 for about as many rows. Hedges began only at 7.5 s, and the last ones came from false alarms.
+- **Waiting for the leader:** 2.0 s. The client uploaded the delivery's 100 parts one after another, and the result took 0.65 s.
+
+**A new formula took 4.4 s, which is 22 times the limit,** as the median of five from 3.6 to 7.9 s.
+
+| Phase | Sent | 50% | 90% | Last | Computing | Sending | Disk | Stolen | Waiting for its task | Waiting for other workers |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Sample and summary | 0.19 | 0.34 | 0.45 | 0.84 | 27% | 7% | 0% | 8% | 35% | 23% |
+| First round | 0.87 | 1.36 | 1.47 | 1.94 | 70% | 3% | 0% | 3% | 5% | 18% |
+| Second round | 1.96 | 2.76 | 3.07 | 3.58 | 61% | 5% | 0% | 5% | 4% | 25% |
+| The result is saved and returned | | | | 4.43 | | | | | | |
+
+A typical worker computed for 1.2 s, against 0.9 on the single machine. The last worker of each phase had lost 0.24 to 0.41 s to its host.
+
+## The hard case: rows that move to a replica without a segment
+
+The first fit after the commit took 34 s, the next three 20 to 34 s, and the first fit after the third night 70 s. Half of the workers had finished a round after 0.5 s,
+and the last after 11 s. No test on one machine had shown this.
+
+The leader let a late worker *release* its last files to an idle replica, and assumed that the replica needs 80 ns for a row that it must decode. Here a packed row takes
+1.1 ns, and an unpacked one 130 to 250. The estimate of the late worker's remaining time was as wrong, because it averaged packed and unpacked rows. So each release
+made its recipient the next late worker. The job's later exchanges kept the moves, and one exchange had 543 tasks for 100 workers.
+Releases also cut a series between its months, which saves its owner nothing.
+
+The first late worker came from the commit. It had been silent for a moment, so its replicas had packed 94 million of its rows. The plan still gave it those rows.
+
+| Option | Outcome |
+|---|---|
+| Raise the assumed time for a row | Not built. No constant fits both 1 ns and 200 |
+| Workers report which files they have packed | Not built. It adds a protocol, and still omits whether a segment is in memory, and how fast the machine is now |
+| No releases of packed rows | Not built. The slowest machine would set every round's time |
+| **The replica computes first, and the owner releases the rows only once that reply is there** | Chosen. It needs no estimate of the replica's time, and a slow replica delays nothing |
+
+Such an *offer* is a whole series, and changes no later exchange. Rows that a replica has hashed in a commit now stay with it.
