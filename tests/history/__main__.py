@@ -7,7 +7,7 @@ from pathlib import Path
 
 from threadpoolctl import threadpool_limits
 
-from tests.history import data, remote_deliveries, runs
+from tests.history import data, remote_deliveries, runs, scoring
 from tests.history.checker import find_violations, summarize_history
 from tests.history.clients import HttpClient
 from tests.history.history import History
@@ -32,6 +32,7 @@ def parse_arguments():
     run.add_argument("--nightly", action="store_true", help="add a partitioned, typed dataset")
     run.add_argument("--zones", action="store_true", help="add lost zones and slow nodes")
     run.add_argument("--shared", action="store_true", help="fit a Delta table in MinIO instead")
+    run.add_argument("--scoring", action="store_true", help="score in place instead of fitting")
     run.add_argument("--upgrade-from", metavar="PYTHON", help="interpreter of an earlier release")
     run.add_argument("--pause-factor", type=float, default=1, help="scales pauses of the producer")
     deliver.add_argument("data_directory", type=Path, help="of the worker; receives history/")
@@ -59,9 +60,14 @@ def parse_arguments():
 
 def report_history(events, output_directory):
     """Print the violations and the summary, and return the exit code."""
-    history = History(events)
-    with threadpool_limits(1):
-        violations, summary = find_violations(history), summarize_history(history)
+    if scoring.select_events(events, "scoring"):
+        violations, summary = scoring.find_violations(events), scoring.summarize_history(events)
+        checked = f"{summary['checked_outputs']} outputs"
+    else:
+        history = History(events)
+        with threadpool_limits(1):
+            violations, summary = find_violations(history), summarize_history(history)
+        checked = f"{summary['checked_fits']} fits"
     report = {"summary": summary, "violations": violations}
     (output_directory / "report.json").write_text(json.dumps(report, indent=2))
     for name, messages in violations.items():
@@ -70,7 +76,7 @@ def report_history(events, output_directory):
     for name, value in summary.items():
         print(f"{name}: {json.dumps(value)}")
     counts = {name: len(messages) for name, messages in violations.items()}
-    print(f"FAILED: {counts}" if violations else f"PASSED: {summary['checked_fits']} fits")
+    print(f"FAILED: {counts}" if violations else f"PASSED: {checked}")
     return int(bool(violations))
 
 
@@ -100,6 +106,10 @@ def main():
 
         size = arguments.coordinators, arguments.workers, arguments.block_rows
         events = run_shared(arguments.output, arguments.seed, arguments.seconds, *size)
+    elif arguments.command == "run" and arguments.scoring:
+        options = arguments.seed, arguments.seconds, arguments.coordinators, arguments.workers
+        options += arguments.block_rows, arguments.small_limits
+        events = scoring.run_scoring(arguments.output, *options)
     elif arguments.command == "run":
         events = runs.run_local(
             arguments.output,

@@ -158,7 +158,7 @@ class Query:
         for stage in sorted({*self._columns, *self._joins}):
             if columns := _indent_lines(",\n".join(self._columns[stage])):
                 # The unused WITH keeps PostgreSQL from copying each value into all of its uses.
-                opening = "CROSS JOIN LATERAL (WITH once AS (SELECT 1) SELECT"
+                opening = "CROSS JOIN LATERAL (WITH evaluated_once AS (SELECT 1) SELECT"
                 lines.append(f"{opening}\n  {columns}\n) AS s{stage}")
             lines += self._joins[stage]
         return "\n".join(lines) + "\n"
