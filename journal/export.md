@@ -30,7 +30,11 @@ Seconds for a million rows, on one core of a busy shared machine, one run each, 
 So the `WITH` costs the wide model 3 s and saves the smooth one 29 s. It stays, because without it the growth has no bound. The sums of the
 predictions agreed with `predict` to 3 × 10⁻¹⁴. The rounded query took 0.3, 3.4 and 2.6 s in DuckDB.
 
-A factor of up to 64 labels is a `CASE`, which a reviewer can read, and a larger one a join with `VALUES`. The columns of a spline without
+A factor of up to 64 labels is a `CASE`, which a reviewer can read, and a larger one a join with `VALUES`, as in the table above. With a lookup table of a million keys and
+100,000 rows, DuckDB took 33 s, and the test's process 10 GB. So more than 5,000 plain keys are now two texts, which `string_to_array` splits: 0.85 s and 1.7 GB, and in PostgreSQL
+0.87 s instead of 3.4 s. The separator is `|`, because a change of line endings must not change a key. Writing that query takes 4 s, and its workbook 22 s.
+
+The columns of a spline without
 factors are merged into one piecewise polynomial.
 
 ## Where the databases differ from NumPy
@@ -63,3 +67,11 @@ A filed tariff is the rounded one, so `--round` with SQL computes the workbook's
 with their own reader of the workbook, and compare both databases with that.
 
 XlsxWriter writes 16 digits, which merged the two rows on the sides of a step, such as 7.35 and the next float. The workbook now has 17.
+
+## Finds of an independent tester (a model)
+
+| Find | Fix |
+|---|---|
+| `export severity.json frequency.json` kept the claim count as the exposure, and so priced claim-free policies at 0 | The order is checked against the fits' responses |
+| The rounded query gave `log(0)` the price of the nearest row | It checks each term's operands too |
+| A workbook had the key `00900` as text for rows with the number 900 | Keys have the rows' type, also in `tables` |

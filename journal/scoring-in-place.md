@@ -49,3 +49,16 @@ Without step 2, a worker that ended at any time after its task would block the j
 
 A `number` column may be an integer in one file and a float in the next, and a batch of nulls has no type. DuckDB takes the first file's schema for a glob, and would round
 the other files' floats. So a pass over the kept numeric columns first chooses one type for all files.
+
+## Speed
+
+`benchmarks/scoring.py`, with 19 columns and 60 coefficients, on three workers with one core each of a busy shared machine. Medians of three runs of the command, in seconds:
+
+| | 20,000 rows | 20 million, one column | 20 million, all columns |
+|---|---|---|---|
+| The first version | 1.38 | 2.26 | 5.61 |
+| Without importing the local scorer; text passed as dictionaries, without statistics; larger write batches | 0.19 | 1.29 | 3.33 |
+
+The import was 1.1 to 1.2 s of each gain. The other changes shortened the pass over all columns from 4.3 to 2.4 s, and the pass for the numeric types takes 0.4 s.
+For a million rows in one process, the Parquet writer took 0.45 s with plain text, 0.35 s with dictionaries, and 0.29 s with larger batches too. Delta encoding of
+integers would save 18% of the bytes, but older readers lack it. A dictionary is reduced to its used labels, or a file would hold those of excluded rows.

@@ -7,14 +7,14 @@ import numpy as np
 from msgspec.structs import replace
 from scipy.linalg import block_diag
 
-from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, list_columns
+from fewround.expressions.nodes import Expression
 from fewround.model.design.design import Design, Input
 from fewround.model.design.saved import load_model
 from fewround.programs.review.merged_designs import merge_terms
 from fewround.programs.review.pure_premium import check_links
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
+from fewround.results.product_order import check_product_order
 
 
 def multiply_fits(frequency: FitResult, severity: FitResult) -> FitResult:
@@ -24,6 +24,7 @@ def multiply_fits(frequency: FitResult, severity: FitResult) -> FitResult:
     """
     first, second = (_remove_term_options(load_model(fit)[0]) for fit in (frequency, severity))
     check_links(first, second)
+    check_product_order(first, second)
     taken = {item.name: item.expression for item in first.variables}
     variables = (
         x if taken.get(x.name, x.expression) == x.expression else replace(x, name=_rename(x.name))
@@ -67,14 +68,6 @@ def _remove_term_options(design: Design) -> Design:
 
 def _add_offsets(frequency: Design, severity: Design) -> Input | None:
     first, second = frequency.roles.offset, severity.roles.offset
-    assert frequency.roles.response is not None
-    counts = set(list_columns(frequency.roles.response.expression))
-    if second and counts.intersection(list_columns(second.expression)):
-        message = (
-            f"The severity model's offset {second.name} reads the response of the frequency model."
-            " Give it the claim count as its exposure instead."
-        )
-        raise RefusalError("invalid_model", message, ["severity"])
     if not (first and second):
         return first or second
     total = Expression("add", (first.expression, second.expression))

@@ -280,7 +280,7 @@ def list_offset_tables(design: Design) -> list[RatingTable]:
     tables: dict[str, RatingTable] = {}
     others = []
     for summand in _list_offset_summands(offset.expression):
-        table = _tabulate_lookup(summand, find_text)
+        table = _tabulate_lookup(design, summand, find_text)
         if table and table.name not in tables:
             tables[table.name] = table
         else:
@@ -311,15 +311,35 @@ def _list_operands(product: Expression) -> list[Expression]:
     return [operand for argument in product.arguments for operand in _list_operands(argument)]
 
 
+def list_typed_pairs(design: Design, lookup: Expression) -> tuple[list[Any], list[Any]]:
+    """Return the keys with the type that the rows have, such as 900 for `00900`, and the values."""
+    return list_lookup_pairs(lookup, _is_numeric(design, lookup.arguments[0]))
+
+
+def _is_numeric(design: Design, key: Expression) -> bool | None:
+    """Return None for a column without a saved type."""
+    if key.operator == "column":
+        kind = next(
+            (x.kind for name, x in design.roles.column_types if name == key.constants[0]), "stored"
+        )
+        return None if kind in ("stored", "mixed") else kind in ("number", "boolean")
+    if key.operator in ("where", "fillna", "legacy"):
+        return _is_numeric(design, key.arguments[-1])
+    if key.operator in ("constant", *LOOKUP_OPERATORS):
+        values = key.constants if key.operator == "constant" else list_lookup_pairs(key)[1]
+        return not isinstance(values[0], str)
+    return key.operator not in ("cut", "group", "date")
+
+
 def _tabulate_lookup(
-    summand: Expression, find_text: Callable[[Expression], str | None]
+    design: Design, summand: Expression, find_text: Callable[[Expression], str | None]
 ) -> RatingTable | None:
     """Return the table of `log(lookup(KEY, ...))` or `lookup(KEY, ...)`, for any expression KEY."""
     is_logarithm = summand.operator == "log"
     lookup = summand.arguments[0] if is_logarithm else summand
     if lookup.operator not in LOOKUP_OPERATORS or not (name := find_text(lookup.arguments[0])):
         return None
-    default, pairs = lookup.constants[0], zip(*list_lookup_pairs(lookup), strict=True)
+    default, pairs = lookup.constants[0], zip(*list_typed_pairs(design, lookup), strict=True)
     entries = [(key, value, "fixed") for key, value in pairs]
     entries += [] if default is None else [(None, default, f"fixed; {OTHER_LEVELS_NOTE}")]
     cells = [

@@ -6,7 +6,13 @@ import pytest
 
 import fewround
 from fewround import RefusalError
-from tests.support.exports import predict_each_row, price_with_workbook, read_workbook, vary_rows
+from tests.support.exports import (
+    HOSTILE_LABELS,
+    predict_each_row,
+    price_with_workbook,
+    read_workbook,
+    vary_rows,
+)
 from tests.support.zoned_policies import ZONE_TERMS, ZONED_FORMULA, create_policies, create_zones
 
 ZONES = create_zones().assign(is_urban=lambda zones: zones.zone < "C")
@@ -49,6 +55,32 @@ def test_workbook_has_the_lookup_table():
     inputs = FRAME.assign(zone=FRAME.postcode.map(dict(sheets["4 zones zone"])))
     assert len(sheets) == 5
     assert price_with_workbook(content, inputs) == pytest.approx(fit.predict(FRAME), rel=1e-12)
+
+
+@pytest.mark.parametrize("term", ["C({})", "offset({})"])
+def test_workbook_has_the_keys_in_the_type_of_the_rows(term):
+    fit = fit_zones("claims ~ " + term.format("lookup(age, ages.band, default=1)"))
+    *_, sheet = read_workbook(fit.render_workbook()).values()
+    assert [row[0] for row in sheet[1:]] == [*range(18, 80), "(unlisted)"]
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        [*HOSTILE_LABELS, "a|b", "(1)", *(f"{index:05d}" for index in range(6_000))],
+        [2**60 + 1, 2**60 + 2, *range(-3_000, 3_000)],
+        [index / 10 for index in range(-3_000, 3_000)],
+    ],
+    ids=["text", "integers", "fractions"],
+)
+def test_large_table_keeps_each_key_and_value(keys, check_query):
+    rows = pa.table({"key": keys[:200], "claims": [1, 2] * 100})
+    zones = ["a|b", "O'Brien", "(x)", "-1"] * (len(keys) // 4 + 1)
+    table = {"key": keys, "zone": zones[: len(keys)], "loading": np.linspace(-1, 1, len(keys))}
+    formula = "claims ~ lookup(key, t.zone, default='-1') + offset(lookup(key, t.loading))"
+    fit = fewround.fit(rows, formula, tables={"t": table})
+    assert "string_to_array" in fit.render_sql()
+    check_query(fit.render_sql(), rows, fit.predict(rows))
 
 
 def test_query_has_nested_fits_and_a_workbook_refuses_them(check_query):

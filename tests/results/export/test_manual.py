@@ -45,6 +45,7 @@ def test_examples_run(tmp_path):
         (True, 1),
         (np.uint64(2**64 - 1), 2**64 - 1),
         (0.1, struct.unpack("Q", struct.pack("d", 0.1))[0]),
+        (np.float32(0.1), struct.unpack("Q", struct.pack("d", np.float32(0.1)))[0]),
         (2.0**63, struct.unpack("Q", struct.pack("d", 2.0**63))[0]),
         (Decimal("0.10"), struct.unpack("Q", struct.pack("d", 0.1))[0]),
         (Decimal("1234567890123456789"), 1234567890123456789),

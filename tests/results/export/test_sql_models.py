@@ -135,6 +135,25 @@ def test_later_fit_is_scored_for_one_unit_of_exposure(check_query):
         frequency.render_sql(fewround.fit(TABLE, "x ~ area", offset="log(claims)", **options))
 
 
+@pytest.mark.parametrize(
+    ("formula", "options"),
+    [
+        ("x ~ area", {"exposure": "claims"}),
+        ("x ~ area", {"offset": "log(claims)"}),
+        ("I(x / claims) ~ area", {"weights": "claims"}),
+    ],
+)
+def test_severity_before_its_frequency_is_refused(formula, options):
+    frequency = fewround.fit(TABLE, "claims ~ area", exposure="years")
+    severity = fewround.fit(TABLE, formula, family="gamma", where="claims > 0", **options)
+    for render in (
+        severity.render_sql,
+        severity.render_workbook,
+    ):
+        with pytest.raises(RefusalError, match="Name the frequency model first"):
+            render(frequency)
+
+
 def test_table_and_column_may_have_any_name(databases):
     fit = fewround.fit(TABLE, "claims ~ area")
     sql = fit.render_sql(table='book.new "quotes"', column="net premium")

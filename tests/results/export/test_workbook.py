@@ -18,6 +18,7 @@ from tests.support.exports import (
     HOSTILE_NAME,
     create_table,
     get_summary,
+    predict_each_row,
     price_with_workbook,
     read_workbook,
     vary_rows,
@@ -168,6 +169,14 @@ def test_relativities_are_rounded_and_the_base_is_not():
 def test_impossible_tariff_is_refused(terms, options, message):
     with pytest.raises(RefusalError, match=message):
         fewround.fit(TABLE, f"claims ~ {terms}").render_workbook(**options)
+
+
+def test_rounded_query_has_no_price_outside_the_domain_of_a_term(databases):
+    fit = fewround.fit(TABLE, "claims ~ log(x) + bs(sqrt(age), df=4) + is_new")
+    rows = vary_rows(TABLE, {"x": [0.0, -1.0, math.inf, 99.0], "age": [-1, 0]}, 2)
+    sql, expected = fit.render_sql(decimals=3, base={"is_new": "true"}), predict_each_row(fit, rows)
+    for database in databases:
+        assert list(np.isnan(database.predict_rows(sql, rows))) == list(np.isnan(expected))
 
 
 def test_base_without_rounding_is_refused_for_sql():

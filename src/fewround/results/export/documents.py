@@ -7,7 +7,6 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import list_columns
 from fewround.model.design.design import Design
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray, Label
@@ -18,6 +17,7 @@ from fewround.results.export.sql_tariffs import translate_tariff
 from fewround.results.export.sql_text import Query, format_comment, format_name
 from fewround.results.export.tariff import Tariff, create_tariffs
 from fewround.results.export.workbook import render_workbook
+from fewround.results.product_order import check_product_order
 
 EXPORT_FORMATS = {  # with their media types
     "sql": "application/sql",
@@ -121,13 +121,6 @@ def _create_tariffs(
 def _load_models(fits: Sequence[FitResult]) -> list[tuple[Design, FloatArray]]:
     """Each fit after the first is scored for one unit of exposure, as a severity is."""
     first, *others = map(load_model, fits)
-    response = first[0].roles.response
-    counts = set(list_columns(response.expression)) if response else set()
     for design, _ in others:
-        if (offset := design.roles.offset) and counts.intersection(list_columns(offset.expression)):
-            message = (
-                f"The offset {offset.name} reads the response of the first fit, so the product"
-                " would count it twice. Fit that model with an exposure instead."
-            )
-            raise RefusalError("invalid_model", message, [offset.name])
+        check_product_order(first[0], design)
     return [first, *((replace(x, roles=replace(x.roles, exposure=None)), y) for x, y in others)]

@@ -34,6 +34,11 @@ def translate_tariff(query: Query, tariff: Tariff) -> str:
         for name, axis in tariff.model.axes.items()
         if any(name == other.name for table in tariff.tables for other in table.axes)
     }
+    for item in tariff.design.variables:  # a table has a nearest row even for log(0)
+        for power in item.powers:
+            is_basis = power.expression.operator in ("spline", "polynomial")
+            operand = power.expression.arguments[0] if is_basis else power.expression
+            model.require_number(model.translate_input(item.name, operand).sql)
     summands = [format_number(tariff.base)]
     for table in tariff.tables:
         summand = _interpolate_table(table, [corners[axis.name] for axis in table.axes])

@@ -12,9 +12,11 @@ DOUBLE, WIDE_INTEGER, TEXT = "DOUBLE PRECISION", "DECIMAL(38, 0)", "TEXT"
 INFINITY, NEGATIVE_INFINITY = f"CAST('Infinity' AS {DOUBLE})", f"CAST('-Infinity' AS {DOUBLE})"
 
 _MAXIMUM_CASE_COUNT = 64  # a CASE tests its keys in turn, so more keys become a hash join
+_MAXIMUM_VALUES_COUNT = 5_000
 _MAXIMUM_STAGE_WIDTH = 1_000  # PostgreSQL selects at most 1,664 columns
 _MAXIMUM_SUM_LENGTH = 50  # DuckDB nests expressions at most 1,000 deep
 _QUOTED = re.compile(r"""'[^']*'|"[^"]*\"""")
+_PLAIN_LITERAL = re.compile(r"'[^|]+'|\(?[-+.e0-9]{1,30}\)?|TRUE")
 _STAGE_REFERENCE = re.compile(r"\bs(\d+)(?:_\d+)?\.")
 # A backslash escapes a quote if PostgreSQL's `standard_conforming_strings` is off.
 _UNSAFE_CHARACTER = re.compile(r"([\x01-\x1f\x7f\\])")
@@ -134,14 +136,12 @@ class Query:
             branches = ((f"{key} = {literal}", result) for literal, result in results.items())
             default = cast_null(sql_type)
             return self.bind_value(format_case(branches, default) if results else default, name)
-        (first_key, first), *others = results.items()
-        rows = [f"({first_key}, CAST({first} AS {sql_type}))", *(f"({k}, {x})" for k, x in others)]
-        values = ",\n  ".join(rows)
+        values = _format_pairs(results, sql_type)
         if (key, values) not in self._references:
             stage = _find_stage(key)
             alias = f"s{stage}_{len(self._references) + 1}"
             self._joins[stage].append(
-                f"LEFT JOIN (VALUES {format_comment(name)}\n  {values}\n)"
+                f"LEFT JOIN ({format_comment(name)}\n  {values}\n)"
                 f" AS {alias} (label, result) ON {alias}.label = {key}"
             )
             self._references[key, values] = f"{alias}.result"
@@ -162,6 +162,30 @@ class Query:
                 lines.append(f"{opening}\n  {columns}\n) AS s{stage}")
             lines += self._joins[stage]
         return "\n".join(lines) + "\n"
+
+
+def _format_pairs(results: Mapping[str, str], sql_type: str) -> str:
+    """DuckDB needs 30 s and gigabytes to plan a million VALUES, so many pairs become two texts."""
+    packed: dict[str, str] = {}
+    if len(results) > _MAXIMUM_VALUES_COUNT:
+        is_plain = _PLAIN_LITERAL.fullmatch
+        packed = {key: x for key, x in results.items() if is_plain(key) and is_plain(x)}
+    rows = [(key, result) for key, result in results.items() if key not in packed]
+    selects = []
+    if rows:
+        rows[0] = rows[0][0], f"CAST({rows[0][1]} AS {sql_type})"
+        selects.append("VALUES " + ",\n  ".join(f"({key}, {result})" for key, result in rows))
+    if packed:
+        is_integer = all(key.strip("()-").isdigit() for key in packed)
+        key_type = TEXT if next(iter(packed))[0] == "'" else WIDE_INTEGER if is_integer else DOUBLE
+        columns = _pack_literals(packed, key_type), _pack_literals(packed.values(), sql_type)
+        selects.append("SELECT " + ",\n  ".join(columns))
+    return "\n  UNION ALL ".join(selects)
+
+
+def _pack_literals(literals: Iterable[str], sql_type: str) -> str:
+    text = "|".join(item[1:-1] if item[0] in "'(" else item for item in literals)
+    return f"CAST(unnest(string_to_array('{text}', '|')) AS {sql_type})"
 
 
 def _is_alias(first: str, second: str) -> bool:

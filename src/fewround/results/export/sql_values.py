@@ -294,5 +294,9 @@ def map_labels(
         key = query.bind_value(format_exact_integer(value), "integer")
         integers = {str(int(x)): result for x, result in numbers.items()}
         return query.map_keys(key, integers, sql_type, name)
+    if len(set(map(float, numbers))) < len(numbers):
+        raise UnsupportedExpressionError(
+            "no SQL type holds both its fractions and its long integers"
+        )
     literals = {format_number(x): result for x, result in numbers.items()}
     return query.map_keys(prepare_comparison(query, value, numbers), literals, sql_type, name)

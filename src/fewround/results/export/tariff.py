@@ -98,7 +98,7 @@ def _find_value(axis: Axis, label: Label) -> Label:
     if not axis.is_numeric:
         return next((x for x in axis.values if str(label) in _list_spellings(x)), None)
     try:
-        number = float(str(label))
+        number = float({"false": 0, "true": 1}.get(str(label).lower(), str(label)))
     except ValueError:
         return None
     is_inside = axis.values[0] <= number <= axis.values[-1]

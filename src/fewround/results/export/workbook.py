@@ -13,7 +13,6 @@ import xlsxwriter
 
 from fewround.errors import RefusalError
 from fewround.expressions.lookup_tables import summarize_table
-from fewround.expressions.lookups import list_lookup_pairs
 from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
 from fewround.model.average_levels import AVERAGE_LEVEL
 from fewround.protocol.aggregate import Label
@@ -22,7 +21,7 @@ from fewround.results.export.descriptions import describe_error_bound, describe_
 from fewround.results.export.sql_models import list_scoring_inputs
 from fewround.results.export.tariff import Tariff, TariffTable
 from fewround.results.merged_factors import UNLISTED_LEVEL
-from fewround.results.rating_tables import RatingTable, list_offset_tables
+from fewround.results.rating_tables import RatingTable, list_offset_tables, list_typed_pairs
 
 _MAXIMUM_ROW_COUNT = 2**20  # of a sheet
 _MAXIMUM_NAME_LENGTH = 31  # of a sheet
@@ -97,12 +96,12 @@ def _list_sheets(tariff: Tariff) -> Iterator[_Sheet]:
                 lookups |= (
                     {} if item == tariff.design.roles.offset and is_tabulated else {node: None}
                 )
-    yield from map(_create_lookup_sheet, lookups)
+    yield from (_create_lookup_sheet(tariff, node) for node in lookups)
 
 
-def _create_lookup_sheet(node: Expression) -> _Sheet:
+def _create_lookup_sheet(tariff: Tariff, node: Expression) -> _Sheet:
     default, table, column, digest = node.constants
-    keys, values = list_lookup_pairs(node)
+    keys, values = list_typed_pairs(tariff.design, node)
     rows: list[Row] = [*zip(map(_convert_key, keys), map(_convert_key, values), strict=True)]
     rows += [] if default is None else [(UNLISTED_LEVEL, default)]
     header = [summarize_table(str(digest), str(table)).key_name, column]
