@@ -25,7 +25,7 @@ PRECISION_BITS = 19  # of a product, after the elimination of the dense paramete
 _ITERATION_LIMIT = 500
 
 # Its arguments are the completion's solutions for the residuals, their products with the residuals,
-# and the longest step so far, which estimates by what factor such a solution can be too short.
+# and the longest step so far, or 0. That estimates by what factor such a solution is too short.
 StopRule = Callable[[FloatArray, FloatArray, float], bool]
 
 
@@ -61,7 +61,7 @@ class ExactCurvature:
             yield from self.refine_solutions(
                 solutions,
                 residuals,
-                lambda _, squares, gain: bool((gain * squares <= limits).all()),
+                lambda _, squares, gain: bool((max(gain, 1.0) * squares <= limits).all()),
             )
         )
 
@@ -70,7 +70,7 @@ class ExactCurvature:
     ) -> Steps[FloatArray]:
         """`solutions` must solve all rows but those of the smaller block, which has `residuals`."""
         directions, previous = np.zeros(residuals.shape), np.zeros(residuals.shape[1])
-        gain = 1.0
+        gain = 0.0
         for _ in range(_ITERATION_LIMIT):
             solved = self.solve_completion(residuals)
             squares = np.abs(sum_products(residuals, solved[self.parameters]))

@@ -9,6 +9,7 @@ Probes come in pairs, the cosine and the sine of one frequency, which are drawn 
 So the sampling error is estimated from the pairs, and is 0 once all frequencies are drawn.
 """
 
+import math
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import cached_property
@@ -29,7 +30,8 @@ INITIAL_PAIR_COUNT = 8
 
 _BATCH_ENTRY_COUNT = 2**20  # parameters times probes
 _VARIANCE_TOLERANCE = 0.014  # relative, at `_TAIL_PROBABILITY`; it is 0.7% of a standard error
-_TAIL_PROBABILITY = 3e-5  # of each variance, on each side: 4 standard deviations
+# Of each variance, on each side: 4 standard deviations, and 3.3 for the few dense ones.
+_TAIL_PROBABILITY, _DENSE_TAIL_PROBABILITY = 3e-5, 5e-4
 # A solution ends with one step of the completion, which may change a variance by this share.
 _LAST_STEP_SHARE = 0.005
 # Of a probe's residual. A direction that the iterations have not reached adds about 1 to it.
@@ -103,7 +105,9 @@ class Probes:
         means, layout = self._sums / self.pair_count, self._layout
         spreads = (self._squares - self._sums * means) / (self.pair_count - 1)
         spreads *= self._get_variance_share(pair_count)
-        spreads *= stdtrit(pair_count - 1, _TAIL_PROBABILITY) ** 2
+        quantiles = np.full(len(spreads), stdtrit(pair_count - 1, _DENSE_TAIL_PROBABILITY))
+        quantiles[layout.dense_count : layout.size] = stdtrit(pair_count - 1, _TAIL_PROBABILITY)
+        spreads *= quantiles**2
         is_inaccurate = spreads > (_VARIANCE_TOLERANCE * np.maximum(self._baseline + means, 0)) ** 2
         indices = np.flatnonzero(is_inaccurate[layout.dense_count : layout.size])
         return int(is_inaccurate.sum()) > len(indices), layout.dense_count + indices
@@ -134,13 +138,17 @@ class Probes:
         limits = _LAST_STEP_SHARE * pair_count * self._inverse_diagonal
 
         def is_converged(steps: FloatArray, squares: FloatArray, gain: float) -> bool:
+            # The first residuals' squares add up to the fourth powers of the blocks' canonical
+            # correlations. Their squares are the shares of a step that the next one has.
+            share = 1.0 if gain else min(2 * math.sqrt(squares.sum() / pair_count), 1.0)
+            gain = max(gain, 1.0)
             if gain**2 * squares.sum() > _RESIDUAL_SQUARE * pair_count:
                 return False
             dense = np.square(objective.dense.transform @ steps[:count])
             biases = self._multiply_penalties(dense, steps, steps).sum(axis=1) / pair_count
             if (gain**2 * biases > self._trace_tolerances).any():
                 return False
-            return bool((np.abs(np.einsum("ij,ij->i", steps, extended)) <= limits).all())
+            return bool((share * np.abs(np.einsum("ij,ij->i", steps, extended)) <= limits).all())
 
         solutions = yield from curvature.refine_solutions(
             extended, right_sides - products, is_converged
