@@ -24,7 +24,7 @@ MANUAL = "\n".join(page.read_text() for page in PAGES)
 GUIDE_INDEX = PAGES[0].read_text().split("### Guides")[1].split("### Reference")[0]
 GUIDES = re.findall(r"\(docs/([\w-]+\.md)\)", GUIDE_INDEX)
 # Their examples are not converted yet.
-UNCONVERTED_GUIDES = {"selection.md", "penalties.md", "review.md"}
+UNCONVERTED_GUIDES = {"selection.md", "review.md"}
 
 
 def read_prose(page):

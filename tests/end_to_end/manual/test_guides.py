@@ -20,7 +20,7 @@ def test_guides_on_the_trial_cluster(tmp_path):
             *("local-cluster.md", "monitoring.md", "store.md"),
             *("commands.md", "python.md", "http-api.md", "covariance.md", "csv.md"),
             *("datasets.md", "repeated-rows.md", "column-types.md", "delta.md"),
-            "refit.md",
+            *("penalties.md", "refit.md"),
         ],
         tmp_path,
     )

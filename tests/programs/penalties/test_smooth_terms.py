@@ -231,6 +231,21 @@ def test_surface_of_a_number_with_one_outlier_fits():
     assert verify_on_frame(fewround.fit(rows, "claims ~ te(age, value)"), rows) == []
 
 
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the columns cancel at the outlier")
+def test_surface_of_a_number_with_a_distant_outlier_fits():
+    rows = ROWS[:4000].assign(value=np.r_[1e5, ROWS.value[1:4000]])
+    assert verify_on_frame(fewround.fit(rows, "claims ~ te(age, value)"), rows) == []
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the outlier's information vanishes")
+def test_curve_with_a_claim_free_outlier_fits():
+    generator = np.random.default_rng(1)
+    value = generator.uniform(size=4000)
+    claims = generator.poisson(np.exp(0.6 * np.sin(6 * value) - 1))
+    rows = pd.DataFrame({"value": np.r_[1e8, value[1:]], "claims": np.r_[0, claims[1:]]})
+    assert verify_on_frame(fewround.fit(rows, "claims ~ s(value)"), rows) == []
+
+
 @pytest.mark.xfail(strict=True, raises=RefusalError, reason="a strength falls toward 0")
 def test_surface_with_a_claim_free_outlier_converges():
     generator, count = np.random.default_rng(3), 20_000
