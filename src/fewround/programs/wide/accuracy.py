@@ -23,7 +23,7 @@ _DEVIANCE_ROUNDING = 1e-10  # relative
 
 @dataclass(frozen=True)
 class Variances:
-    """At unit dispersion, against the user's references, in the order of a layout."""
+    """At unit dispersion, against the user's references, in the order of a `WideStructure`."""
 
     dense: FloatArray  # the covariance of the dense working parameters
     coefficients: FloatArray
@@ -58,13 +58,13 @@ class WideSolution:
 def compute_variances(posterior: Posterior, information: Information, rounding: float) -> Variances:
     """With two factors, they are those of the completion."""
     objective, curvature = posterior.objective, posterior.curvature
-    layout, count = objective.layout, objective.layout.dense_count
+    structure, count = objective.structure, objective.structure.dense_count
     variances, dense = curvature.compute_inverse_diagonal(), curvature.dense_inverse
-    if changes := list(layout.list_reference_changes()):
+    if changes := list(structure.list_reference_changes()):
         indices = [index for index, _ in changes]
         vectors, units = (
             np.transpose([item for _, item in changes]),
-            np.zeros((layout.size, len(changes))),
+            np.zeros((structure.size, len(changes))),
         )
         units[indices, range(len(indices))] = 1.0
         columns = curvature.solve(units)

@@ -46,7 +46,7 @@ def create_minorant(
     objective: WideObjective, information: Information, curvature: WideCurvature
 ) -> Minorant:
     """`curvature` must be that of `information`."""
-    share, limits = 1.0, np.full(objective.layout.size, np.inf)
+    share, limits = 1.0, np.full(objective.structure.size, np.inf)
     kind: MinorantKind = "hubs" if information.options.hubs else "exact"
     if len(information.blocks) == 2 and kind == "exact":
         kind = "ridge"
@@ -70,8 +70,8 @@ def _bound_cross_table(
     block is at most the geometric mean of the blocks' information, each at most m / (1 + m) of
     its penalized information.
     """
-    limits, ratios = np.full(objective.layout.size, np.inf), []
-    for block, sums in zip(objective.layout.blocks, information.blocks, strict=True):
+    limits, ratios = np.full(objective.structure.size, np.inf), []
+    for block, sums in zip(objective.structure.blocks, information.blocks, strict=True):
         weights, ratio = sums.gram.diagonal(), 0.0
         for item in block.terms:
             if item.prior is None:
@@ -98,12 +98,12 @@ def bound_matrix_rounding(
     Each sum is within a share of the product of its two columns' norms, and a row has an entry for
     each term. The inflations bound those norms by the quadratic form itself.
     """
-    layout, options, errors = objective.layout, information.options, []
-    term_count = len(layout.split.design.terms)
+    structure, options, errors = objective.structure, information.options, []
+    term_count = len(structure.split.design.terms)
     addend_count = count_roundings(options.is_precise)
     if not options.is_precise:  # the border is not compensated
-        addend_count += max(block.row_counts.max() for block in layout.blocks)
-    sum_error = EPSILON * (addend_count + layout.dense_count)
+        addend_count += max(block.row_counts.max() for block in structure.blocks)
+    sum_error = EPSILON * (addend_count + structure.dense_count)
     is_rounded = options.mantissa_bits < FULL_MANTISSA_BITS
     border_error = 2.01 * 2.0**-options.mantissa_bits * is_rounded
     squares = [sums.rounded_squares for sums in information.blocks]
@@ -114,13 +114,15 @@ def bound_matrix_rounding(
         dense, levels, solver = part.dense_inflation, part.level_inflation, part.solver
         error = 0.0
         if options.hubs:  # the level block has a cross table, so its diagonal may exceed it
-            term_limit = max(len(block.terms) for block in layout.blocks)
+            term_limit = max(len(block.terms) for block in structure.blocks)
             levels = term_limit * float(part.level_diagonal @ solver.diagonal)
             error += border_error / 4 * levels
         error += sum_error * term_count * (dense + levels)
-        rounded = abs(part.inverse.diagonal()[: layout.dense_count] @ rounded_squares)
+        rounded = abs(part.inverse.diagonal()[: structure.dense_count] @ rounded_squares)
         error += 2 * border_error * math.sqrt(term_count * rounded * abs(levels))
-        error += EPSILON * layout.dense_count * (len(solver.diagonal) + layout.dense_count) * dense
+        error += (
+            EPSILON * structure.dense_count * (len(solver.diagonal) + structure.dense_count) * dense
+        )
         if not solver.is_diagonal:
             error += EPSILON * solver.addend_count * solver.compute_inflation()
         errors.append(error)
@@ -141,8 +143,8 @@ def certify_estimate(
     change = objective.bound_change(estimate - minorant.estimate)
     if not (minorant.share and change < _MAXIMUM_CHANGE):
         return None
-    layout, rate, growth = (
-        objective.layout,
+    structure, rate, growth = (
+        objective.structure,
         objective.dense.family.curvature_rate,
         math.exp(change / 2),
     )
@@ -150,13 +152,15 @@ def certify_estimate(
     square = abs(float(residual @ minorant.curvature.solve(residual)))
     row_norm = growth * objective.bound_norm(minorant.deviations)
     # The errors of the sums over rows, of those over a parent's levels, and of the penalty.
-    addend_count = count_roundings(sums.is_precise) + layout.dense_count
-    error = addend_count * sums.score_magnitude + layout.size * np.abs(gradient).sum()
+    addend_count = count_roundings(sums.is_precise) + structure.dense_count
+    error = addend_count * sums.score_magnitude + structure.size * np.abs(gradient).sum()
     rounding = EPSILON * (
         error * row_norm + growth * _sum_penalty_terms(objective, minorant, estimate)
     )
     # A row's own error has a norm of at most that of its predictor's.
-    predictor = len(layout.split.design.terms) * objective.bound_norm(np.abs(estimate)) + 4 * rate
+    predictor = (
+        len(structure.split.design.terms) * objective.bound_norm(np.abs(estimate)) + 4 * rate
+    )
     rounding += EPSILON * predictor * math.sqrt(total_weight) * growth
     score_norm = growth * math.sqrt(square / minorant.share) + rounding
     if not (contraction := rate * row_norm * score_norm) < 1:
@@ -168,7 +172,11 @@ def certify_estimate(
 
 def _sum_penalty_terms(objective: WideObjective, minorant: Minorant, estimate: FloatArray) -> float:
     """Bound the norm of the rounding error of the penalty's gradient, in units of `EPSILON`."""
-    sizes, deviations, count = np.abs(estimate), minorant.deviations, objective.layout.dense_count
+    sizes, deviations, count = (
+        np.abs(estimate),
+        minorant.deviations,
+        objective.structure.dense_count,
+    )
     total = count * deviations[:count] @ np.abs(objective.dense_penalty) @ sizes[:count]
     for item, prior in objective.shrunk_terms:
         products = np.diff(prior.matrix.indptr) * (abs(prior.matrix) @ sizes[item.parameters])

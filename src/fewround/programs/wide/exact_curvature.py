@@ -30,18 +30,21 @@ StopRule = Callable[[FloatArray, FloatArray, float], bool]
 
 
 class ExactCurvature:
-    """Matrices have a column for each vector, and a row for each parameter of the layout."""
+    """Matrices have a column for each vector, and a row for each parameter of the structure."""
 
     def __init__(
         self, objective: WideObjective, information: Information, completion: WideCurvature
     ) -> None:
         """`completion` is the curvature of `information` at the strengths of `objective`."""
         self.objective, self.information, self.completion = objective, information, completion
-        blocks = objective.layout.blocks
+        blocks = objective.structure.blocks
         self.index = int(blocks[1].mapping.shape[1] <= blocks[0].mapping.shape[1])  # the smaller
         self.parameters = blocks[self.index].parameters
         self._eliminated = blocks[1 - self.index].parameters
-        self._dense_count, self._sums = objective.layout.dense_count, information.blocks[self.index]
+        self._dense_count, self._sums = (
+            objective.structure.dense_count,
+            information.blocks[self.index],
+        )
         self._block = self._sums.gram + objective.create_block_penalty(blocks[self.index])
 
     @cached_property
@@ -76,15 +79,18 @@ class ExactCurvature:
             squares = np.abs(sum_products(residuals, solved[self.parameters]))
             if is_converged(solved, squares, gain):
                 return solutions + solved
-            directions = solved[self.parameters] + _divide(squares, previous) * directions
+            directions = solved[self.parameters] + _divide_columns(squares, previous) * directions
             extended = yield from self.extend_vectors(directions)
             products = yield from self.multiply_block(extended)
-            lengths, previous = _divide(squares, sum_products(directions, products)), squares
+            lengths, previous = (
+                _divide_columns(squares, sum_products(directions, products)),
+                squares,
+            )
             gain = max(gain, float(lengths.max()))
             extended *= lengths
             extended += solutions
             solutions, residuals = extended, residuals - lengths * products
-        first, second = names = [block.factor.name for block in self.objective.layout.blocks]
+        first, second = names = [block.factor.name for block in self.objective.structure.blocks]
         message = (
             f"The rows hardly separate the effects of {first} from those of {second}, so their"
             f" information has no solution after {_ITERATION_LIMIT} iterations. Give one of these"
@@ -94,7 +100,7 @@ class ExactCurvature:
 
     def solve_completion(self, block_rows: FloatArray) -> FloatArray:
         """Return the completion's solutions for right sides that are 0 beyond the smaller block."""
-        matrix = np.zeros((self.objective.layout.size, block_rows.shape[1]))
+        matrix = np.zeros((self.objective.structure.size, block_rows.shape[1]))
         matrix[self.parameters] = block_rows
         if self.information.heavy:
             return self.completion.solve(matrix)
@@ -107,12 +113,12 @@ class ExactCurvature:
     ) -> Steps[FloatArray]:
         """Return the vectors with `block_rows` whose products are 0 beyond the smaller block."""
         products = yield from self._multiply_cross(self.index, block_rows, precision_bits)
-        return self._eliminate(block_rows, products)
+        return self._solve_eliminated(block_rows, products)
 
     def extend_by_completion(self, block_rows: FloatArray) -> FloatArray:
         """Like `extend_vectors`, for the completion of information with heavy cells."""
         products = self.information.multiply_completed_cross(self.objective, self.index, block_rows)
-        return self._eliminate(block_rows, products)
+        return self._solve_eliminated(block_rows, products)
 
     def multiply_block(
         self, matrix: FloatArray, precision_bits: int = PRECISION_BITS
@@ -124,8 +130,8 @@ class ExactCurvature:
         products += self._sums.border @ matrix[: self._dense_count]
         return products
 
-    def _eliminate(self, block_rows: FloatArray, cross_products: FloatArray) -> FloatArray:
-        matrix, extended = np.zeros((2, self.objective.layout.size, block_rows.shape[1]))
+    def _solve_eliminated(self, block_rows: FloatArray, cross_products: FloatArray) -> FloatArray:
+        matrix, extended = np.zeros((2, self.objective.structure.size, block_rows.shape[1]))
         matrix[: self._dense_count] = -(self._sums.border.T @ block_rows)
         np.negative(cross_products, out=matrix[self._eliminated])
         self.one_way.parts[1 - self.index].add_solution(matrix, self._dense_count, extended)
@@ -136,7 +142,7 @@ class ExactCurvature:
         """The elimination amplifies rounding errors, so the reply has more than `bits`."""
         inflation = max(part.level_inflation for part in self.one_way.parts)
         bits = min(bits + math.ceil(math.log2(max(inflation, 1.0)) / 2), FULL_MANTISSA_BITS)
-        return multiply_cross_table(self.objective.layout, self.information, index, rows, bits)
+        return multiply_cross_table(self.objective.structure, self.information, index, rows, bits)
 
 
 def sum_products(first: FloatArray, second: FloatArray) -> FloatArray:
@@ -144,6 +150,6 @@ def sum_products(first: FloatArray, second: FloatArray) -> FloatArray:
     return np.asarray(np.einsum("ij,ij->j", first, second))
 
 
-def _divide(numerators: FloatArray, denominators: FloatArray) -> FloatArray:
+def _divide_columns(numerators: FloatArray, denominators: FloatArray) -> FloatArray:
     """A column that is already solved has the denominator 0, and gets 0."""
     return numerators / np.where(denominators > 0, denominators, np.inf)

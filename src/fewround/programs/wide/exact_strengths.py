@@ -65,7 +65,7 @@ class ExactSteps:
         parts = multiply_each_penalty(objective, point)
         overlaps = parts.T @ (yield from probes.curvature.solve(parts, _SOLUTION_TOLERANCE))
         equations = _Equations(probes, model, point, overlaps)
-        changes = yield from equations.solve(self.pair_count, tolerance)
+        changes = yield from equations.find_changes(self.pair_count, tolerance)
         self.pair_count = probes.pair_count
         if not changes.any():
             return changes
@@ -82,7 +82,7 @@ class ExactSteps:
         point = model.find_minimum(posterior)
         parts = multiply_each_penalty(posterior.objective, point)
         equations = _Equations(probes, model, point, parts.T @ posterior.curvature.solve(parts))
-        return not (yield from equations.solve(self.pair_count, tolerance)).any()
+        return not (yield from equations.find_changes(self.pair_count, tolerance)).any()
 
 
 class _Equations:
@@ -99,7 +99,7 @@ class _Equations:
         changes = np.clip(limits - np.log(objective.strengths), -_LOG_STEP_LIMIT, _LOG_STEP_LIMIT)
         self._scoring = FisherScoring(objective, point, self._squares, overlaps, changes)
 
-    def solve(self, pair_count: int, tolerance: float) -> Steps[FloatArray]:
+    def find_changes(self, pair_count: int, tolerance: float) -> Steps[FloatArray]:
         """Return the changes of the log strengths, or zeros if they are within `tolerance`.
 
         It draws at least `pair_count` pairs of probes, and more while their error matters.

@@ -29,7 +29,7 @@ class FisherScoring:
         self._is_free = objective.is_estimated & (self._limits[0] < self._limits[1]) & (squares > 0)
         # The average information, at unit dispersion.
         self._information, weights = np.diag(squares), objective.dense_weights
-        coefficients = objective.dense.transform @ point[: objective.layout.dense_count]
+        coefficients = objective.dense.transform @ point[: objective.structure.dense_count]
         dense = slice(len(weights))
         self._information[dense, dense] = objective.dense_shares * coefficients**2 @ weights.T
         self._information -= (overlaps + overlaps.T) / 2

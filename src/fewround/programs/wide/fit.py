@@ -30,11 +30,11 @@ from fewround.programs.newton.rounds import Doubts
 from fewround.programs.pilot.pilot import Pilot
 from fewround.programs.review.metrics import evaluate_holdout
 from fewround.programs.wide.accuracy import WideSolution
-from fewround.programs.wide.layout import Layout, bind_layout
 from fewround.programs.wide.objective import create_wide_objective
 from fewround.programs.wide.rounds import run_wide_rounds
 from fewround.programs.wide.start import convert_any_start
 from fewround.programs.wide.strengths import LinearModel
+from fewround.programs.wide.structure import WideStructure, bind_structure
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
 from fewround.protocol.results import (
@@ -61,19 +61,19 @@ def fit_wide_terms(
     dense = pilot.objective
     if doubts.can_be_aliased:
         yield from diagnose_design(select_free_terms(dense.design)[0])
-    layout = yield from bind_layout(split_design(bound.design), dense.bounds.constant)
+    structure = yield from bind_structure(split_design(bound.design), dense.bounds.constant)
     null_fit = yield from complete_null_fit(dense, NullFit(dense.totals.null_intercept))
     dense = replace(dense, totals=replace(dense.totals, null_intercept=null_fit.intercept))
-    is_estimated = any(item.term.credibility == "auto" for item in layout.terms)
+    is_estimated = any(item.term.credibility == "auto" for item in structure.terms)
     if is_estimated and dense.totals.saturated_log_likelihoods is None:
         dense = yield from sum_saturated_likelihoods(dense)
     if dense.has_estimated_dispersion:
-        _check_residual_count(layout, dense.totals.observation_count)
-    objective = create_wide_objective(dense, layout)
+        _check_residual_count(structure, dense.totals.observation_count)
+    objective = create_wide_objective(dense, structure)
     estimate = objective.extend_estimate(pilot.estimate)
     if start is not None and entry.method == "start":
         working = convert_any_start(bound.design, start)
-        estimate = layout.center_graphs(layout.convert_from_design(working))
+        estimate = structure.center_graphs(structure.convert_from_design(working))
     solution, rounds = yield from run_wide_rounds(objective, estimate, null_fit.deviance, tolerance)
     manifest = create_manifest(
         FitManifest,
@@ -84,16 +84,20 @@ def fit_wide_terms(
     return (yield from _describe_fit(bound, solution, null_fit.deviance, manifest))
 
 
-def _check_residual_count(layout: Layout, row_count: int) -> None:
+def _check_residual_count(structure: WideStructure, row_count: int) -> None:
     """Refuse a model whose rows cannot determine its dispersion."""
-    free_count = layout.size - sum(len(item.design_indices) for item in layout.terms if item.prior)
+    free_count = structure.size - sum(
+        len(item.design_indices) for item in structure.terms if item.prior
+    )
     if row_count <= free_count:
         message = (
             f"The dispersion needs more rows than the model's {free_count:,} unshrunk parameters."
             " Shrink the wide factor with credibility=auto."
         )
-        raise RefusalError("invalid_model", message, [block.factor.name for block in layout.blocks])
-    for item in layout.terms:
+        raise RefusalError(
+            "invalid_model", message, [block.factor.name for block in structure.blocks]
+        )
+    for item in structure.terms:
         is_ridge = item.prior is not None and item.prior.centered is None
         if is_ridge and item.term.credibility == "auto" and len(item.design_indices) >= row_count:
             message = (
@@ -107,12 +111,12 @@ def _describe_fit(
     bound: BoundDesign, solution: WideSolution, null_deviance: float, manifest: FitManifest
 ) -> Steps[FitResult]:
     design, posterior, sums = bound.design, solution.posterior, solution.sums
-    dense, layout, dispersion = (
+    dense, structure, dispersion = (
         posterior.objective.dense,
-        posterior.objective.layout,
+        posterior.objective.structure,
         solution.dispersion,
     )
-    estimate, count = layout.convert_to_design(sums.estimate), layout.dense_count
+    estimate, count = structure.convert_to_design(sums.estimate), structure.dense_count
     # Workers need neither the names nor the graphs.
     scored = structs.replace(
         design, specification=dense.design.specification, parameter_names=("",) * len(estimate)
@@ -122,7 +126,7 @@ def _describe_fit(
     holdout = yield from evaluate_holdout(design, estimate)
     root = compute_semidefinite_root(dispersion * solution.variances.dense)
     covariance, variances = Covariance(dense.transform, root), np.empty(len(estimate))
-    variances[layout.design_indices] = dispersion * solution.variances.coefficients
+    variances[structure.design_indices] = dispersion * solution.variances.coefficients
     variances[:count] = covariance.matrix.diagonal()
     coefficients = np.concatenate([dense.transform @ estimate[:count], estimate[count:]])
     row_count, parameter_count = dense.totals.observation_count, posterior.degrees_of_freedom
@@ -175,7 +179,7 @@ def _list_groups(solution: WideSolution) -> tuple[list[PenaltyGroup], FloatArray
     posterior, objective = solution.posterior, solution.posterior.objective
     pairs = zip(objective.dense_groups, objective.strengths.tolist(), strict=False)
     groups = [replace(group, strength=strength) for group, strength in pairs]
-    degrees_of_freedom = np.ones(objective.layout.size)
+    degrees_of_freedom = np.ones(objective.structure.size)
     shrinkage = objective.dense_weights.sum(axis=0) * posterior.dense_variances
     degrees_of_freedom[: len(shrinkage)] -= shrinkage
     for (item, prior), trace in zip(
@@ -189,17 +193,17 @@ def _list_groups(solution: WideSolution) -> tuple[list[PenaltyGroup], FloatArray
 
 
 def _describe_wide_factors(solution: WideSolution) -> WideSummary:
-    layout, heavy = solution.posterior.objective.layout, solution.information.heavy
+    structure, heavy = solution.posterior.objective.structure, solution.information.heavy
     return WideSummary(
         factors=[
             WideFactor(
                 terms=[item.term.name for item in block.terms],
                 level_count=int(np.count_nonzero(block.row_counts)),
             )
-            for block in layout.blocks
+            for block in structure.blocks
         ],
-        dense_coefficient_count=layout.dense_count,
-        has_estimated_errors=len(layout.blocks) > 1,
+        dense_coefficient_count=structure.dense_count,
+        has_estimated_errors=len(structure.blocks) > 1,
         certificate=solution.minorant.kind,
         heavy_cell_count=len(heavy.keys) if heavy else 0,
     )

@@ -11,9 +11,9 @@ import numpy as np
 from fewround.errors import RefusalError
 from fewround.passes.wide.level_sums import FULL_MANTISSA_BITS, Border
 from fewround.programs.wide.certificate import Minorant, create_minorant
-from fewround.programs.wide.layout import Block
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective
+from fewround.programs.wide.structure import Block
 from fewround.programs.wide.sums import sum_information
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
@@ -28,7 +28,7 @@ _MINIMUM_SHARE = 0.3
 
 def find_hub_minorant(objective: WideObjective, estimate: FloatArray) -> Steps[Minorant]:
     """Add hubs until their rows determine every parameter, or refuse the fit."""
-    blocks = objective.layout.blocks
+    blocks = objective.structure.blocks
     counts, limits = np.transpose([_count_hubs(*pair) for pair in (blocks, blocks[::-1])])
     bits = _MANTISSA_BITS
     while True:
@@ -37,7 +37,7 @@ def find_hub_minorant(objective: WideObjective, estimate: FloatArray) -> Steps[M
             for block, count in zip(blocks, counts, strict=True)
         )
         border = Border(hubs=hubs, mantissa_bits=bits, is_precise=bits == FULL_MANTISSA_BITS)
-        information = yield from sum_information(objective.layout, estimate, border)
+        information = yield from sum_information(objective.structure, estimate, border)
         with suppress(SingularMatrixError):
             if information is not None:
                 curvature = information.create_curvature(objective)

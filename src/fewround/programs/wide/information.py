@@ -9,9 +9,9 @@ from scipy import linalg, sparse
 from fewround.passes.wide.level_counts import HEAVY_CELL_SCORE
 from fewround.passes.wide.level_sums import Border, LevelSums
 from fewround.programs.wide.curvature import BorderedMatrix, WideCurvature
-from fewround.programs.wide.layout import Layout
 from fewround.programs.wide.level_solver import LevelSolver, SparseMatrix
 from fewround.programs.wide.objective import WideObjective
+from fewround.programs.wide.structure import WideStructure
 from fewround.protocol.aggregate import FloatArray
 
 # Of the diagonal of the dense block. It keeps the block invertible if every cell is heavy.
@@ -60,7 +60,7 @@ class Information:
     def complete_blocks(self, objective: WideObjective) -> WideCurvature:
         """Return the curvature without `cross`, which is exact for one factor."""
         dense, parts = self.dense + objective.dense_penalty, []
-        for block, sums in zip(objective.layout.blocks, self.blocks, strict=True):
+        for block, sums in zip(objective.structure.blocks, self.blocks, strict=True):
             solver = LevelSolver(
                 sums.gram + objective.create_block_penalty(block), block.constraints
             )
@@ -72,7 +72,7 @@ class Information:
         """With heavy cells, only the other rows are completed. With hubs there is no other row."""
         if self.cross is None:
             return self.complete_blocks(objective)
-        blocks = objective.layout.blocks
+        blocks = objective.structure.blocks
         first, second = (
             sums.gram + objective.create_block_penalty(block)
             for block, sums in zip(blocks, self.blocks, strict=True)
@@ -86,7 +86,7 @@ class Information:
             corner = linalg.block_diag(dense, -np.kron([[0, 1], [1, 0]], light))
             scales = np.concatenate([scales, *[np.sqrt(np.abs(light.diagonal()))] * 2])
             negative_count = len(dense)
-        parameters = slice(len(dense), objective.layout.size)
+        parameters = slice(len(dense), objective.structure.size)
         part = BorderedMatrix(
             corner, scales, self._joint_border, solver, parameters, negative_count
         )
@@ -104,42 +104,42 @@ class Information:
 
 
 def convert_information(
-    layout: Layout, estimate: FloatArray, options: Border, sums: LevelSums
+    structure: WideStructure, estimate: FloatArray, options: Border, sums: LevelSums
 ) -> Information:
     """The first dense column must be the intercept."""
     # Rounded sums keep the mean 1 of a column that is constant in a group, so the exact weight
     # restores its exact sum. A parent's indicator thus stays aliased with its levels.
     ratios = sums.weights / np.where(sums.columns[0] > 0, sums.columns[0], np.inf)
     border, weights = np.multiply(sums.columns.T, ratios[:, None], order="C"), sums.weights.copy()
-    is_indicator = np.zeros(layout.dense_count + 1, np.bool_)
-    for term in layout.split.dense.terms:
+    is_indicator = np.zeros(structure.dense_count + 1, np.bool_)
+    for term in structure.split.dense.terms:
         is_indicator[list(term.parameter_indices)] = term.variable_index is None
     is_exact = (sums.columns == sums.columns[0]) & is_indicator[:-1, None]
-    cells = slice(layout.blocks[-1].levels.stop, None)
+    cells = slice(structure.blocks[-1].levels.stop, None)
     squares = sums.hessian.diagonal() - is_exact[:, cells] @ sums.weights[cells]
     cross = heavy = None
     if len(options.cells):
-        cross, heavy = _add_cells(layout, options.cells, weights, border)
+        cross, heavy = _add_cells(structure, options.cells, weights, border)
     elif options.hubs:
-        cross = _join_crosses(layout, options.hubs, sums.crosses)
+        cross = _join_crosses(structure, options.hubs, sums.crosses)
     blocks = tuple(
         BlockSums(
             (block.mapping.T @ (block.mapping * weights[block.levels, None])).tocsr(),
             block.mapping.T @ border[block.levels],
             np.abs(squares - is_exact[:, block.levels] @ sums.weights[block.levels]),
         )
-        for block in layout.blocks
+        for block in structure.blocks
     )
     if cross is not None:
-        cross = layout.blocks[0].mapping.T @ cross @ layout.blocks[1].mapping
+        cross = structure.blocks[0].mapping.T @ cross @ structure.blocks[1].mapping
     return Information(estimate, options, sums.hessian, blocks, cross, heavy)
 
 
 def _add_cells(
-    layout: Layout, keys: FloatArray, weights: FloatArray, border: FloatArray
+    structure: WideStructure, keys: FloatArray, weights: FloatArray, border: FloatArray
 ) -> tuple[SparseMatrix, HeavyCells] | tuple[None, None]:
     """Add each cell's sums to its levels' `weights` and `border`, and return the heavy ones."""
-    first, second = layout.blocks
+    first, second = structure.blocks
     count, shape = second.levels.stop, (len(first.row_counts), len(second.row_counts))
     rows, columns = np.divmod(keys.astype(np.int64), shape[1])
     indices = np.concatenate([rows, shape[0] + columns]), np.tile(np.arange(len(keys)), 2)
@@ -152,7 +152,7 @@ def _add_cells(
     border[:count] += incidence[:, ~is_heavy] @ cell_border[~is_heavy]
     if not is_heavy.any():
         return None, None
-    light = [block.mapping.T @ border[block.levels] for block in layout.blocks]
+    light = [block.mapping.T @ border[block.levels] for block in structure.blocks]
     cell_weights, cell_border = cell_weights[is_heavy], cell_border[is_heavy]
     border[:count] += incidence[:, is_heavy] @ cell_border
     dense = cell_border.T @ (cell_border / cell_weights[:, None])
@@ -161,14 +161,14 @@ def _add_cells(
 
 
 def _join_crosses(
-    layout: Layout, hubs: tuple[FloatArray, ...], crosses: tuple[FloatArray, ...]
+    structure: WideStructure, hubs: tuple[FloatArray, ...], crosses: tuple[FloatArray, ...]
 ) -> SparseMatrix:
     """Return the hubs' part of the table of the first factor's levels by the second's."""
     parts = []
     for side, cross in enumerate(crosses):
         hub_indices, levels = np.nonzero(cross)
         indices = levels, hubs[1 - side].astype(np.intp)[hub_indices]
-        shape = [len(block.row_counts) for block in layout.blocks]
+        shape = [len(block.row_counts) for block in structure.blocks]
         entries = cross[hub_indices, levels], indices[::-1] if side else indices
         parts.append(sparse.csr_array(entries, tuple(shape)))
     return parts[0] + parts[1]

@@ -9,18 +9,18 @@ from scipy import sparse
 from fewround.model.design.penalty import Mask, PenaltyGroup
 from fewround.model.matrices import transform_symmetric
 from fewround.programs.newton.objective import Objective
-from fewround.programs.wide.layout import Block, BlockTerm, Layout
 from fewround.programs.wide.level_priors import LevelPrior
 from fewround.programs.wide.level_solver import SparseMatrix
+from fewround.programs.wide.structure import Block, BlockTerm, WideStructure
 from fewround.protocol.aggregate import FloatArray
 
 
 @dataclass(frozen=True)
 class WideObjective:
-    """Estimates have the parameters of `layout`."""
+    """Estimates have the parameters of `structure`."""
 
     dense: Objective  # of the dense terms; the strengths of its penalty are only initial ones
-    layout: Layout
+    structure: WideStructure
     strengths: FloatArray  # of each of `dense_groups`, and then of each of `shrunk_terms`
 
     @property
@@ -29,7 +29,7 @@ class WideObjective:
 
     @cached_property
     def shrunk_terms(self) -> list[tuple[BlockTerm, LevelPrior]]:
-        return [(item, item.prior) for item in self.layout.terms if item.prior]
+        return [(item, item.prior) for item in self.structure.terms if item.prior]
 
     @cached_property
     def is_estimated(self) -> Mask:
@@ -40,7 +40,7 @@ class WideObjective:
     @cached_property
     def dense_weights(self) -> FloatArray:
         """The penalty of each dense coefficient, in a row for each of `dense_groups`."""
-        weights = np.zeros((len(self.dense_groups), self.layout.dense_count))
+        weights = np.zeros((len(self.dense_groups), self.structure.dense_count))
         for row, group, strength in zip(weights, self.dense_groups, self.strengths, strict=False):
             row[group.indices] = strength * group.weights
         return weights
@@ -79,7 +79,7 @@ class WideObjective:
         return parts[0] if len(parts) == 1 else sparse.block_diag(parts, "csr")
 
     def multiply_penalty(self, estimate: FloatArray) -> FloatArray:
-        product, count = np.zeros(len(estimate)), self.layout.dense_count
+        product, count = np.zeros(len(estimate)), self.structure.dense_count
         product[:count] = self.dense_penalty @ estimate[:count]
         for item, prior in self.shrunk_terms:
             values = estimate[item.parameters]
@@ -91,14 +91,14 @@ class WideObjective:
 
     def compute_coefficients(self, estimate: FloatArray) -> FloatArray:
         """Return the dense coefficients. A manifest omits the others."""
-        converted = self.layout.convert_to_design(estimate)
-        return self.dense.transform @ converted[self.layout.split.dense_indices]
+        converted = self.structure.convert_to_design(estimate)
+        return self.dense.transform @ converted[self.structure.split.dense_indices]
 
     def bound_change(self, step: FloatArray) -> float:
-        dense, bounds = step[: self.layout.dense_count], self.dense.bounds
+        dense, bounds = step[: self.structure.dense_count], self.dense.bounds
         upper, lower = bounds.bound_above(dense), bounds.bound_above(-dense)
         for block, effects in zip(
-            self.layout.blocks, self.layout.compute_effects(step), strict=True
+            self.structure.blocks, self.structure.compute_effects(step), strict=True
         ):
             used = effects[block.row_counts > 0]
             upper, lower = upper + used.max(), lower - used.min()
@@ -106,12 +106,14 @@ class WideObjective:
 
     def bound_norm(self, column_norms: FloatArray) -> float:
         """Return an upper bound on Σ |x| * `column_norms` for any design row x."""
-        levels = sum(effects.max() for effects in self.layout.compute_effects(column_norms))
-        return self.dense.bounds.bound_norm(column_norms[: self.layout.dense_count]) + float(levels)
+        levels = sum(effects.max() for effects in self.structure.compute_effects(column_norms))
+        return self.dense.bounds.bound_norm(column_norms[: self.structure.dense_count]) + float(
+            levels
+        )
 
     def extend_estimate(self, dense: FloatArray) -> FloatArray:
         """Return the estimate with the `dense` parameters, in which no level has an effect."""
-        return np.pad(dense, (0, self.layout.size - len(dense)))
+        return np.pad(dense, (0, self.structure.size - len(dense)))
 
     def compute_null_estimate(self) -> FloatArray:
         return self.extend_estimate(self.dense.compute_null_estimate())
@@ -120,9 +122,9 @@ class WideObjective:
         return estimate
 
 
-def create_wide_objective(dense: Objective, layout: Layout) -> WideObjective:
+def create_wide_objective(dense: Objective, structure: WideStructure) -> WideObjective:
     """An estimated strength of a wide term is 1 until `initialize_strengths` replaces it."""
     strengths = [group.strength for group in dense.penalty.groups] if dense.penalty else []
-    given = (item.term.credibility for item in layout.terms if item.prior)
+    given = (item.term.credibility for item in structure.terms if item.prior)
     strengths += [value if isinstance(value, float | int) else 1.0 for value in given]
-    return WideObjective(dense, layout, np.array(strengths, np.float64))
+    return WideObjective(dense, structure, np.array(strengths, np.float64))

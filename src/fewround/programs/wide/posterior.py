@@ -47,13 +47,13 @@ class Posterior:
         """The number of parameters with a flat prior."""
         objective = self.objective
         shrunk = sum(len(item.design_indices) for item, _ in objective.shrunk_terms)
-        return objective.layout.size - shrunk - int(objective.dense_weights.any(axis=0).sum())
+        return objective.structure.size - shrunk - int(objective.dense_weights.any(axis=0).sum())
 
     @property
     def degrees_of_freedom(self) -> float:
         objective = self.objective
-        constraint_count = sum(block.constraints.shape[1] for block in objective.layout.blocks)
-        return objective.layout.size - constraint_count - float(self.traces.sum())
+        constraint_count = sum(block.constraints.shape[1] for block in objective.structure.blocks)
+        return objective.structure.size - constraint_count - float(self.traces.sum())
 
 
 def create_posterior(objective: WideObjective, information: Information) -> Posterior:

@@ -46,12 +46,12 @@ class Probes:
     """The samples for one `information`. `posterior` is its completion at some strengths."""
 
     def __init__(self, posterior: Posterior, information: Information) -> None:
-        self._posterior, self._layout = posterior, posterior.objective.layout
+        self._posterior, self._structure = posterior, posterior.objective.structure
         self.curvature = ExactCurvature(posterior.objective, information, posterior.curvature)
         self._completed = compute_variances(posterior, information, 0.0)
-        parameters, dense_count = self.curvature.parameters, self._layout.dense_count
+        parameters, dense_count = self.curvature.parameters, self._structure.dense_count
         self._basis = _FourierBasis(parameters.stop - parameters.start)
-        self._batch_size = max(_BATCH_ENTRY_COUNT // (2 * self._layout.size), INITIAL_PAIR_COUNT)
+        self._batch_size = max(_BATCH_ENTRY_COUNT // (2 * self._structure.size), INITIAL_PAIR_COUNT)
         # Its columns combine the dense parameters, and are orthonormal in the completion.
         self._whitening = Decomposition(self._completed.dense).inverse_root
         # The sampled variances are those of the coefficients, and then those of the combinations.
@@ -70,7 +70,7 @@ class Probes:
             yield from self._add_batch(probes)
 
     def correct_posterior(self) -> Posterior:
-        dense = self._sums[: self._layout.dense_count] / self.pair_count
+        dense = self._sums[: self._structure.dense_count] / self.pair_count
         return replace(self._posterior, corrections=(dense, self._traces.mean(axis=0)))
 
     def estimate_trace_errors(self) -> FloatArray:
@@ -83,11 +83,11 @@ class Probes:
         yield from self.draw_pairs(INITIAL_PAIR_COUNT)
         while (pair_count := self._choose_pair_count()) > self.pair_count:
             yield from self.draw_pairs(min(pair_count, 2 * self.pair_count))
-        count, size = self._layout.dense_count, self._layout.size
+        count, size = self._structure.dense_count, self._structure.size
         variances = self._baseline[:size] + self._sums[:size] / self.pair_count
         dense = self._dense_sums / self.pair_count
         dense = self._completed.dense + (dense + dense.T) / 2
-        has_dense, indices = self._find_inaccurate(self.pair_count)
+        has_dense, indices = self._find_inaccurate_variances(self.pair_count)
         if has_dense:
             dense = yield from self._solve_dense_covariance()
         if len(indices):
@@ -100,22 +100,24 @@ class Probes:
         """Return the variance of the mean of `pair_count` pairs, over that of one."""
         return max(1 / pair_count - 1 / self._basis.pair_count, 0.0)
 
-    def _find_inaccurate(self, pair_count: int) -> tuple[bool, IndexArray]:
+    def _find_inaccurate_variances(self, pair_count: int) -> tuple[bool, IndexArray]:
         """Return whether `pair_count` pairs are too few for dense variances, and which others."""
-        means, layout = self._sums / self.pair_count, self._layout
+        means, structure = self._sums / self.pair_count, self._structure
         spreads = (self._squares - self._sums * means) / (self.pair_count - 1)
         spreads *= self._get_variance_share(pair_count)
         quantiles = np.full(len(spreads), stdtrit(pair_count - 1, _DENSE_TAIL_PROBABILITY))
-        quantiles[layout.dense_count : layout.size] = stdtrit(pair_count - 1, _TAIL_PROBABILITY)
+        quantiles[structure.dense_count : structure.size] = stdtrit(
+            pair_count - 1, _TAIL_PROBABILITY
+        )
         spreads *= quantiles**2
         is_inaccurate = spreads > (_VARIANCE_TOLERANCE * np.maximum(self._baseline + means, 0)) ** 2
-        indices = np.flatnonzero(is_inaccurate[layout.dense_count : layout.size])
-        return int(is_inaccurate.sum()) > len(indices), layout.dense_count + indices
+        indices = np.flatnonzero(is_inaccurate[structure.dense_count : structure.size])
+        return int(is_inaccurate.sum()) > len(indices), structure.dense_count + indices
 
     def _choose_pair_count(self) -> int:
         def count_solutions(pair_count: int) -> int:
-            has_dense, indices = self._find_inaccurate(pair_count)
-            return 2 * pair_count + has_dense * self._layout.dense_count + len(indices)
+            has_dense, indices = self._find_inaccurate_variances(pair_count)
+            return 2 * pair_count + has_dense * self._structure.dense_count + len(indices)
 
         counts = [self.pair_count]
         while counts[-1] < self._basis.pair_count:
@@ -124,7 +126,7 @@ class Probes:
 
     def _add_batch(self, probes: FloatArray) -> Steps[None]:
         curvature, pair_count = self.curvature, probes.shape[1] // 2
-        part, count = curvature.one_way.parts[curvature.index], self._layout.dense_count
+        part, count = curvature.one_way.parts[curvature.index], self._structure.dense_count
         objective = curvature.objective
         right_sides = part.multiply_root(probes)
         completed = completed_start = curvature.solve_completion(right_sides)
@@ -155,12 +157,12 @@ class Probes:
         )
         samples, traces = np.zeros((len(self._baseline), 2 * pair_count)), []
         for sign, pair in ((1, (solutions, extended)), (-1, (completed, completed_start))):
-            first, second = map(self._layout.swap_references, pair)
+            first, second = map(self._structure.swap_references, pair)
             self._dense_sums += sign * first[:count] @ second[:count].T
             products = self._convert_dense(first) * self._convert_dense(second)
             samples[:count] += sign * products[:count]
-            samples[self._layout.size :] += sign * products[count:]
-            samples[count : self._layout.size] += sign * first[count:] * second[count:]
+            samples[self._structure.size :] += sign * products[count:]
+            samples[count : self._structure.size] += sign * first[count:] * second[count:]
             traces.append(self._multiply_penalties(products[:count], *pair))
         samples = samples[:, :pair_count] + samples[:, pair_count:]
         self._sums += samples.sum(axis=1)
@@ -183,7 +185,7 @@ class Probes:
 
     def _convert_dense(self, matrix: FloatArray) -> FloatArray:
         """Return the dense coefficients of `matrix`, and then their orthonormal combinations."""
-        dense = matrix[: self._layout.dense_count]
+        dense = matrix[: self._structure.dense_count]
         transform = self._posterior.objective.dense.transform
         return np.vstack([transform @ dense, self._whitening.T @ dense])
 
@@ -200,7 +202,7 @@ class Probes:
         return np.vstack([objective.dense_weights @ dense_products, *wide])
 
     def _solve_dense_covariance(self) -> Steps[FloatArray]:
-        count, parts = self._layout.dense_count, []
+        count, parts = self._structure.dense_count, []
         for start in range(0, count, 2 * self._batch_size):
             columns = self._whitening[:, start : start + 2 * self._batch_size]
             solutions = yield from self._solve_rows(np.arange(count), columns, _SOLUTION_TOLERANCE)
@@ -224,10 +226,10 @@ class Probes:
         self, indices: IndexArray, rows: FloatArray, tolerance: float
     ) -> Steps[FloatArray]:
         """Return the covariance of the parameters at `indices` times `rows`."""
-        matrix = np.zeros((self._layout.size, rows.shape[1]))
+        matrix = np.zeros((self._structure.size, rows.shape[1]))
         matrix[indices] = rows
-        solutions = yield from self.curvature.solve(self._layout.swap_scores(matrix), tolerance)
-        return self._layout.swap_references(solutions)[indices]
+        solutions = yield from self.curvature.solve(self._structure.swap_scores(matrix), tolerance)
+        return self._structure.swap_references(solutions)[indices]
 
 
 class _FourierBasis:

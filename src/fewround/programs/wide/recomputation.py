@@ -28,11 +28,11 @@ from fewround.programs.inference.recomputation import read_strengths, recompute_
 from fewround.programs.newton.objective import ResponseTotals, create_objective
 from fewround.programs.wide.accuracy import compute_variances
 from fewround.programs.wide.information import Information
-from fewround.programs.wide.layout import bind_layout
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective, create_wide_objective
 from fewround.programs.wide.posterior import Posterior, create_posterior
 from fewround.programs.wide.probes import INITIAL_PAIR_COUNT, Probes
+from fewround.programs.wide.structure import bind_structure
 from fewround.programs.wide.sums import sum_information
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Program, Steps, run_exchange
@@ -94,12 +94,12 @@ def _recompute_wide_fit(
     """Return the pooled fit at the `strengths` of each term, and the drift of `reported`."""
     statistics = yield from summarize_inputs(design.specification, design.roles, [])
     objective = yield from _load_objective(design, strengths)
-    layout, dense = objective.layout, objective.dense
-    estimate = layout.convert_from_design(convert_to_working(design, reported))
+    structure, dense = objective.structure, objective.dense
+    estimate = structure.convert_from_design(convert_to_working(design, reported))
     gradient, sums = yield from _multiply_rows(objective, estimate, None)
     posterior, information = yield from _sum_curvature(objective, estimate, False)
     step, product = yield from _solve_step(posterior, estimate, gradient)
-    dispersion, is_crossed = 1.0, len(layout.blocks) == 2
+    dispersion, is_crossed = 1.0, len(structure.blocks) == 2
     if dense.has_estimated_dispersion:
         corrected = posterior
         if is_crossed:
@@ -108,13 +108,13 @@ def _recompute_wide_fit(
         dispersion = sums.pearson / max(sums.observation_count - corrected.degrees_of_freedom, 1)
     if not dense.family.is_canonical:
         posterior, information = yield from _sum_curvature(objective, estimate, True)
-    errors = np.empty(layout.size)
+    errors = np.empty(structure.size)
     if is_crossed:
         variances = (yield from Probes(posterior, information).compute_variances()).coefficients
     else:
         variances = compute_variances(posterior, information, 0.0).coefficients
-    errors[layout.design_indices] = np.maximum(np.sqrt(dispersion * variances), 1e-150)
-    changes = convert_to_coefficients(design, layout.convert_to_design(step))
+    errors[structure.design_indices] = np.maximum(np.sqrt(dispersion * variances), 1e-150)
+    changes = convert_to_coefficients(design, structure.convert_to_design(step))
     drifts = np.abs(changes) / errors
     columns = (reported + changes).tolist(), errors.tolist(), drifts.tolist()
     zero_row_count = statistics.selected_row_count - statistics.totals.row_count
@@ -146,8 +146,8 @@ def _load_objective(
     )
     dense = create_objective(split.dense, get_family(design.specification), totals)
     dense = replace(dense, penalty=create_penalty(dense.design, dense.transform, 1.0))
-    layout = yield from bind_layout(split, dense.bounds.constant)
-    objective = create_wide_objective(dense, layout)
+    structure = yield from bind_structure(split, dense.bounds.constant)
+    objective = create_wide_objective(dense, structure)
     names = [group.term for group in objective.dense_groups]
     names += [item.term.name for item, _ in objective.shrunk_terms]
     values = [value for name in dict.fromkeys(names) for value in strengths.get(name, ())]
@@ -159,9 +159,9 @@ def _load_objective(
 def _sum_curvature(
     objective: WideObjective, estimate: FloatArray, is_expected: bool
 ) -> Steps[tuple[Posterior, Information]]:
-    border = Border(is_expected=is_expected, is_precise=True, cells=objective.layout.cells)
+    border = Border(is_expected=is_expected, is_precise=True, cells=objective.structure.cells)
     try:
-        if information := (yield from sum_information(objective.layout, estimate, border)):
+        if information := (yield from sum_information(objective.structure, estimate, border)):
             return create_posterior(objective, information), information
     except SingularMatrixError:
         pass
@@ -175,17 +175,17 @@ def _sum_curvature(
 def _multiply_rows(
     objective: WideObjective, estimate: FloatArray, direction: FloatArray | None
 ) -> Steps[tuple[FloatArray, DenseProducts]]:
-    """Return the score, or the information times `direction`, in the parameters of the layout."""
-    layout = objective.layout
+    """Return the score, or the information times `direction`, in the order of the structure."""
+    structure = objective.structure
     design = structs.replace(
-        layout.split.design,
-        specification=layout.split.dense.specification,
-        parameter_names=("",) * layout.size,
+        structure.split.design,
+        specification=structure.split.dense.specification,
+        parameter_names=("",) * structure.size,
     )
-    moved = None if direction is None else layout.convert_to_design(direction)
-    request = DenseProductsRequest(design, layout.convert_to_design(estimate), moved)
+    moved = None if direction is None else structure.convert_to_design(direction)
+    request = DenseProductsRequest(design, structure.convert_to_design(estimate), moved)
     sums = yield from run_exchange("recompute", request)
-    return layout.swap_scores(sums.product[layout.design_indices]), sums
+    return structure.swap_scores(sums.product[structure.design_indices]), sums
 
 
 def _solve_step(
@@ -193,7 +193,7 @@ def _solve_step(
 ) -> Steps[tuple[FloatArray, FloatArray]]:
     """Return the Newton step from `estimate`, and the unpenalized information times it."""
     objective, curvature = posterior.objective, posterior.curvature
-    step = objective.layout.center_graphs(estimate) - estimate
+    step = objective.structure.center_graphs(estimate) - estimate
     total = np.zeros(len(estimate))
     if np.abs(step).max() > 1e-12:  # only an edited file breaks a constraint
         total, _ = yield from _multiply_rows(objective, estimate, step)

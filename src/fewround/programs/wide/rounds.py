@@ -130,12 +130,14 @@ def run_wide_rounds(
 
 class _WideSource(StepSource[WideIteration, WideStep]):
     def __init__(self, objective: WideObjective, tolerance: float) -> None:
-        layout = objective.layout
-        self._tolerance, self._is_crossed = tolerance, len(layout.blocks) == 2
-        self._is_small = layout.blocks[-1].levels.stop * layout.dense_count <= _SMALL_BORDER_SIZE
+        structure = objective.structure
+        self._tolerance, self._is_crossed = tolerance, len(structure.blocks) == 2
+        self._is_small = (
+            structure.blocks[-1].levels.stop * structure.dense_count <= _SMALL_BORDER_SIZE
+        )
         self._history: deque[tuple[FloatArray, FloatArray]] = deque(maxlen=_HISTORY_LENGTH)
         self._decreases: list[float] = []
-        self._cells = layout.cells
+        self._cells = structure.cells
         self._is_precise = self._has_new_strengths = False
         self._search_count = self._step_count = 0
         self._exact_steps, self._takes_exact_steps = ExactSteps(), False
@@ -166,7 +168,7 @@ class _WideSource(StepSource[WideIteration, WideStep]):
     def _needs_border(self, iteration: WideIteration) -> bool:
         objective, estimate, step = iteration.objective, iteration.estimate, iteration.step
         if step is None:
-            has_effects = bool(estimate[objective.layout.dense_count :].any())
+            has_effects = bool(estimate[objective.structure.dense_count :].any())
             return has_effects or not objective.dense.family.curvature_rate
         if self._information is None or self._is_precise != self._information.options.is_precise:
             return True
@@ -226,9 +228,9 @@ class _WideSource(StepSource[WideIteration, WideStep]):
             if information.options.is_precise:
                 raise
             self._is_precise = True
-            layout, estimate = objective.layout, information.estimate
+            structure, estimate = objective.structure, information.estimate
             if not (
-                precise := (yield from sum_information(layout, estimate, self._create_border()))
+                precise := (yield from sum_information(structure, estimate, self._create_border()))
             ):
                 raise
             information, curvature = precise, precise.create_curvature(objective)
@@ -350,7 +352,7 @@ class _WideSource(StepSource[WideIteration, WideStep]):
             or expected.options.is_precise != self._is_precise
         ):
             border = structs.replace(self._create_border(), is_expected=True)
-            self._expected = yield from sum_information(objective.layout, estimate, border)
+            self._expected = yield from sum_information(objective.structure, estimate, border)
             self._variances = None
         if self._variances is None and (other := information if is_canonical else self._expected):
             observed = reported = _describe_variances(posterior, information)
@@ -390,12 +392,12 @@ def _explain_failure(
     null_deviance: float,
 ) -> RefusalError:
     """A matrix that is singular at the first border is aliased. A later one has saturated rows."""
-    layout, step = iteration.objective.layout, iteration.step
-    factors = " and ".join(block.factor.name for block in layout.blocks)
+    structure, step = iteration.objective.structure, iteration.step
+    factors = " and ".join(block.factor.name for block in structure.blocks)
     if isinstance(error, DependentColumnsError) and not had_curvature:
         values, vectors = np.linalg.eigh(error.matrix)
         loadings = np.linalg.norm(vectors[:, values <= max(values[0], 1e-10)], axis=1)
-        names = [layout.split.dense.parameter_names[i] for i in np.flatnonzero(loadings > 1e-3)]
+        names = [structure.split.dense.parameter_names[i] for i in np.flatnonzero(loadings > 1e-3)]
         message = (
             f"The levels of {factors} determine a combination of {abbreviate_names(names)}, so the"
             " coefficients are not identified. Shrink the wide factor with credibility=auto, or"
@@ -403,13 +405,13 @@ def _explain_failure(
         )
         return RefusalError("aliasing", message, names)
     if error and not had_curvature:
-        return create_connection_refusal(layout.blocks)
+        return create_connection_refusal(structure.blocks)
     names = []
     if step is not None and (sizes := np.abs(step.step)).max() > 0.1:
-        indices = layout.design_indices[np.flatnonzero(sizes > sizes.max() / 2)[:100]]
-        names = [layout.split.design.parameter_names[index] for index in indices]
+        indices = structure.design_indices[np.flatnonzero(sizes > sizes.max() / 2)[:100]]
+        names = [structure.split.design.parameter_names[index] for index in indices]
     remedy = "Raise the tolerance."
-    if unshrunk := [item.term.name for item in layout.terms if item.prior is None]:
+    if unshrunk := [item.term.name for item in structure.terms if item.prior is None]:
         remedy = f"Raise the tolerance, or shrink {' and '.join(unshrunk)} with credibility=auto."
     if step is not None and step.sums.deviance <= _EXACT_FIT_DEVIANCE * null_deviance:
         remedy = (

@@ -50,16 +50,16 @@ def initialize_strengths(
     pearson: float,
 ) -> WideObjective:
     """Return `objective` with moment estimates, from each level's `scores` and `weights`."""
-    layout, strengths, dispersion = objective.layout, objective.strengths.copy(), 1.0
+    structure, strengths, dispersion = objective.structure, objective.strengths.copy(), 1.0
     shifts, fitted_weights = _fit_levels(objective, scores, weights)
     if objective.dense.has_estimated_dispersion:
         explained = max(
-            float(scores[block.levels] @ shifts[block.levels]) for block in layout.blocks
+            float(scores[block.levels] @ shifts[block.levels]) for block in structure.blocks
         )
         dispersion = max(pearson - explained, 0.1 * pearson, 1e-290)
         dispersion /= objective.dense.totals.observation_count
     index = len(objective.dense_groups)
-    for block, effects in zip(layout.blocks, layout.compute_effects(estimate), strict=True):
+    for block, effects in zip(structure.blocks, structure.compute_effects(estimate), strict=True):
         own = fitted_weights[block.levels]
         noise = dispersion * np.count_nonzero(own)
         signal = max(
@@ -77,8 +77,8 @@ def compute_one_way_step(
 ) -> FloatArray:
     """Return each factor's shrunk fit to its levels' totals, from an estimate without effects."""
     shifts, weights = _fit_levels(objective, scores, weights)
-    step = np.zeros(objective.layout.size)
-    for block in objective.layout.blocks:
+    step = np.zeros(objective.structure.size)
+    for block in objective.structure.blocks:
         mapping, own = block.mapping, weights[block.levels]
         matrix = mapping.T @ (mapping * own[:, None]) + objective.create_block_penalty(block)
         targets = np.column_stack([own, own * shifts[block.levels]])
@@ -121,11 +121,11 @@ def adjust_step(
     """
     if objective.bound_change(step) <= _PLAIN_CHANGE:
         return step
-    layout, adjusted = objective.layout, step.copy()
-    for block, sums in zip(layout.blocks, information.blocks, strict=True):
+    structure, adjusted = objective.structure, step.copy()
+    for block, sums in zip(structure.blocks, information.blocks, strict=True):
         item, weights = block.terms[0], sums.gram.diagonal()
         own = slice(len(item.design_indices))
-        totals = sums.gram @ step[block.parameters] + sums.border @ step[: layout.dense_count]
+        totals = sums.gram @ step[block.parameters] + sums.border @ step[: structure.dense_count]
         if not (weights := weights[own]).any():
             continue
         shifts = totals[own] / np.where(weights > 0, weights, np.inf)
@@ -133,7 +133,7 @@ def adjust_step(
         mean = weights @ corrections / weights.sum()
         penalties = objective.create_block_penalty(block).diagonal()[own]
         adjusted[item.parameters] += (corrections - mean) * weights / (weights + penalties)
-        adjusted[0] += mean * (block is layout.blocks[0])
-    adjusted = layout.center_graphs(adjusted)
+        adjusted[0] += mean * (block is structure.blocks[0])
+    adjusted = structure.center_graphs(adjusted)
     adjusted = adjusted if residual @ adjusted > 0 else step
     return adjusted * (_LARGEST_CHANGE / max(objective.bound_change(adjusted), _LARGEST_CHANGE))

@@ -197,7 +197,7 @@ def differentiate_criterion(
 def multiply_each_penalty(objective: WideObjective, point: FloatArray) -> FloatArray:
     """Return a column for each strength: its part of the penalty's gradient at `point`."""
     parts = np.zeros((len(point), len(objective.strengths)))
-    transform, count = objective.dense.transform, objective.layout.dense_count
+    transform, count = objective.dense.transform, objective.structure.dense_count
     dense = objective.dense_weights * (transform @ point[:count]) @ transform
     parts[:count, : len(dense)] = dense.T
     for index, (item, prior) in enumerate(objective.shrunk_terms, len(dense)):

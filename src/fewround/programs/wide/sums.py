@@ -8,8 +8,8 @@ import numpy as np
 from fewround.passes.wide.cross_products import CrossProductsRequest
 from fewround.passes.wide.level_sums import Border, LevelSums, LevelSumsRequest
 from fewround.programs.wide.information import Information, convert_information
-from fewround.programs.wide.layout import Layout
 from fewround.programs.wide.objective import WideObjective
+from fewround.programs.wide.structure import WideStructure
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import ROUND_NAME, ExchangeDetails, Steps, run_exchange
 
@@ -37,15 +37,15 @@ def run_round(
     is_precise: bool,
 ) -> Steps[WideSums | None]:
     """Return None if a sum overflows."""
-    layout = objective.layout
+    structure = objective.structure
     request = _create_request(
-        layout, estimate, border=border, has_weights=has_weights, has_precise_gradient=is_precise
+        structure, estimate, border=border, has_weights=has_weights, has_precise_gradient=is_precise
     )
     details = ExchangeDetails(objective.compute_coefficients(estimate).tolist())
     sums = yield from run_exchange(ROUND_NAME, request, details=details)
     if sums.overflow_count:
         return None
-    scores = [block.mapping.T @ sums.scores[block.levels] for block in layout.blocks]
+    scores = [block.mapping.T @ sums.scores[block.levels] for block in structure.blocks]
     return WideSums(
         estimate,
         np.concatenate([sums.gradient, *scores]),
@@ -54,47 +54,57 @@ def run_round(
         sums.score_magnitude,
         is_precise,
         sums.scores,
-        _sum_level_weights(layout, border, sums),
-        None if border is None else convert_information(layout, estimate, border, sums),
+        _sum_level_weights(structure, border, sums),
+        None if border is None else convert_information(structure, estimate, border, sums),
     )
 
 
 def sum_information(
-    layout: Layout, estimate: FloatArray, border: Border
+    structure: WideStructure, estimate: FloatArray, border: Border
 ) -> Steps[Information | None]:
     """Return the information alone, or None if a sum overflows."""
-    request = _create_request(layout, estimate, border=border, has_scores=False)
+    request = _create_request(structure, estimate, border=border, has_scores=False)
     sums = yield from run_exchange("hubs" if border.hubs else "information", request)
-    return None if sums.overflow_count else convert_information(layout, estimate, border, sums)
+    return None if sums.overflow_count else convert_information(structure, estimate, border, sums)
 
 
 def multiply_cross_table(
-    layout: Layout, information: Information, index: int, matrix: FloatArray, mantissa_bits: int
+    structure: WideStructure,
+    information: Information,
+    index: int,
+    matrix: FloatArray,
+    mantissa_bits: int,
 ) -> Steps[FloatArray]:
     """Return the cross block of `information` times `matrix`, whose rows are of block `index`."""
     request = CrossProductsRequest(
-        layout.row_design,
-        information.estimate[: layout.dense_count],
-        layout.compute_effects(information.estimate),
+        structure.row_design,
+        information.estimate[: structure.dense_count],
+        structure.compute_effects(information.estimate),
         factor_index=index,
-        vectors=layout.blocks[index].mapping @ matrix,
+        vectors=structure.blocks[index].mapping @ matrix,
         is_expected=information.options.is_expected,
         mantissa_bits=mantissa_bits,
     )
     result = yield from run_exchange("cross_products", request)
-    return np.asarray(layout.blocks[1 - index].mapping.T @ result.products)
+    return np.asarray(structure.blocks[1 - index].mapping.T @ result.products)
 
 
-def _create_request(layout: Layout, estimate: FloatArray, **options: Any) -> LevelSumsRequest:
-    dense, effects = estimate[: layout.dense_count], layout.compute_effects(estimate)
-    return LevelSumsRequest(layout.row_design, dense, effects, **options)
+def _create_request(
+    structure: WideStructure, estimate: FloatArray, **options: Any
+) -> LevelSumsRequest:
+    dense, effects = estimate[: structure.dense_count], structure.compute_effects(estimate)
+    return LevelSumsRequest(structure.row_design, dense, effects, **options)
 
 
-def _sum_level_weights(layout: Layout, border: Border | None, sums: LevelSums) -> FloatArray:
+def _sum_level_weights(
+    structure: WideStructure, border: Border | None, sums: LevelSums
+) -> FloatArray:
     """Return each level's weight, with that of its heavy cells."""
     weights, cell_weights = np.split(sums.weights.copy(), [len(sums.scores)])
     if border is not None and len(border.cells):
-        rows, columns = np.divmod(border.cells.astype(np.int64), len(layout.blocks[1].row_counts))
+        rows, columns = np.divmod(
+            border.cells.astype(np.int64), len(structure.blocks[1].row_counts)
+        )
         np.add.at(weights, rows, cell_weights)
-        np.add.at(weights, layout.blocks[1].levels.start + columns, cell_weights)
+        np.add.at(weights, structure.blocks[1].levels.start + columns, cell_weights)
     return weights

@@ -70,7 +70,7 @@ class Block:
 
 
 @dataclass(frozen=True)
-class Layout:
+class WideStructure:
     split: DesignSplit
     blocks: tuple[Block, ...]
     cells: FloatArray  # the ascending keys of the cells that may be heavy
@@ -144,7 +144,7 @@ class Layout:
         return swapped
 
 
-def bind_layout(split: DesignSplit, constant: FloatArray) -> Steps[Layout]:
+def bind_structure(split: DesignSplit, constant: FloatArray) -> Steps[WideStructure]:
     """Count the rows of each level, and refuse levels that are not nested or have no estimate."""
     groups: dict[str, list[Term]] = {}
     for term in sorted(split.wide_terms, key=lambda term: not _is_first(term)):
@@ -170,7 +170,7 @@ def bind_layout(split: DesignSplit, constant: FloatArray) -> Steps[Layout]:
         levels = slice(offset, offset + len(counts[0]))
         blocks.append(Block(factors[first], tuple(items), counts[0], levels))
     cells = np.sort(np.array(list(result.cells), np.float64))
-    return Layout(split, tuple(blocks), cells, constant)
+    return WideStructure(split, tuple(blocks), cells, constant)
 
 
 def _is_first(term: Term) -> bool:
