@@ -6,6 +6,7 @@ import pytest
 
 from fewround.kernels.fused import plan
 from fewround.model.matrices import EPSILON
+from fewround.passes.inference.score_products import ScoreProductsRequest
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.programs.newton.round_sums import convert_sums
 from fewround.protocol.aggregate import unpack_result
@@ -54,6 +55,26 @@ def test_a_round_reads_no_file_and_reports_that_it_merged(frames):
         request = SumsRequest(design, None, (query,))
         (result,) = unpack_result(compute_reply(request, source), request.create_result()).queries
         assert convert_sums(query, result).is_merged == (source.file_row_count == 0) != is_precise
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"exposure": "exposure"},
+        {"offset": "log(exposure)", "weights": "power", "where": "value < 12"},
+        {"exposure": "exposure * value", "family": "tweedie", "power": 1.3},
+        {"offset": "value / 20", "family": "tweedie", "power": 1.5},
+    ],
+)
+def test_products_of_scores_read_no_file_and_equal_those_of_the_files(frames, settings):
+    design = bind_tables("claims ~ region + value + C(year)", pd.concat(frames), **settings).design
+    estimate = np.linspace(-2.5, 0.2, len(design.parameter_names))
+    request, source = ScoreProductsRequest(design, estimate, False), create_segmented_source(frames)
+    actual = compute_reply(request, source).sums
+    precise = ScoreProductsRequest(design, estimate)
+    expected = sum(compute_reply(precise, item).sums for item in create_monthly_sources(frames))
+    assert source.file_row_count == 0
+    np.testing.assert_allclose(actual, expected, 1e-10, 1e-12 * np.abs(expected).max())
 
 
 def test_separated_events_are_summed_from_the_files():

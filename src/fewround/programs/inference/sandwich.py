@@ -25,6 +25,9 @@ from fewround.protocol.specification import ModelSpecification
 # A sandwich has the inverse information twice. Beyond this bound on the logarithm of a model-based
 # standard error, the information of the last round is recomputed at the solution.
 _MAXIMUM_LOG_ERROR = 0.002
+# Below this condition number, the sums need not be precise, so segments can provide them. They
+# then err by at most 2e-11 times that number in any direction.
+_MAXIMUM_PLAIN_CONDITION = 1e6
 # A sandwich with at least this share of the model-based variance in every direction lacks none.
 _SUSPECT_VARIANCE_RATIO = 0.1
 # An error is withheld if the sandwich cannot measure this share of its model-based variance.
@@ -62,13 +65,16 @@ def compute_covariance(objective: Objective, solution: Solution) -> Steps[Covari
     if design.specification.covariance != "robust" or solution.is_exact_fit:
         return Covariance(transform, solution.covariance_root)
     decomposition = solution.decomposition
+    is_precise = not decomposition.condition_bound < _MAXIMUM_PLAIN_CONDITION
     if solution.log_standard_error_bound > _MAXIMUM_LOG_ERROR or not objective.family.is_canonical:
-        request = SumsRequest(design, None, (Query(estimate, is_precise=True),))
+        request = SumsRequest(design, None, (Query(estimate, is_precise=is_precise),))
         (sums,) = (yield from run_exchange("information", request)).queries
         decomposition = Decomposition(unpack_triangle(sums.hessians[-1]))
     inverse = decomposition.inverse_root @ decomposition.inverse_root.T
     if design.specification.cluster is None:
-        products = yield from run_exchange("covariance", ScoreProductsRequest(design, estimate))
+        products = yield from run_exchange(
+            "covariance", ScoreProductsRequest(design, estimate, is_precise)
+        )
         covariance = Covariance(
             transform, inverse @ compute_semidefinite_root(unpack_triangle(products))
         )
