@@ -13,10 +13,10 @@ from numpy.typing import NDArray
 from fewround.columns.construction import get_nulls
 from fewround.columns.decimals import mark_long_entries, parse_decimals
 from fewround.columns.operations import get_entries
+from fewround.columns.rare_rows import find_rare_rows
 from fewround.columns.row_loops import (
     add_entries,
     add_float_hashes,
-    add_other_entries,
     digest_texts,
     mix_words,
     narrow_short_decimals,
@@ -27,7 +27,6 @@ from fewround.protocol.rows import Column
 
 _TILE_ROW_COUNT = 2**16  # keeps the temporary arrays in the CPU cache
 _EXAMINED_ROW_COUNT = 4096
-_MAXIMUM_OTHER_COUNT = _EXAMINED_ROW_COUNT // 64
 _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
 
 
@@ -51,15 +50,17 @@ def sum_column_hashes(columns: Mapping[str, Column], row_count: int, salt: int) 
     for name, column in columns.items():
         if column.dictionary is not None:
             entries[name] = _hash_entries(compose_column(parse_decimals(column)), seeds[name])
-    hashes = np.zeros(row_count, np.uint64)
-    others, constant = dict(columns), 0
-    for name, column_entries in entries.items():
-        if (index := _find_common_index(columns[name])) is not None:
-            add_other_entries(column_entries, others.pop(name).values, index, hashes)
-            constant += int(column_entries[index])
+    all_rare_rows = {
+        name: rare
+        for name in entries
+        if columns[name].nulls is None and (rare := find_rare_rows(columns[name].values))
+    }
+    others = {name: column for name, column in columns.items() if name not in all_rare_rows}
+    constant = sum(int(entries[name][rare.common_index]) for name, rare in all_rare_rows.items())
+    hashes = np.empty(row_count, np.uint64)
     for start in range(0, row_count, _TILE_ROW_COUNT):
         tile = slice(start, start + _TILE_ROW_COUNT)
-        hashes[tile] += np.uint64(constant % 2**64)
+        hashes[tile] = np.uint64(constant % 2**64)
         for name, column in others.items():
             totals = hashes[tile] if column.nulls is None else np.zeros_like(hashes[tile])
             if name in entries:
@@ -68,6 +69,8 @@ def sum_column_hashes(columns: Mapping[str, Column], row_count: int, salt: int) 
                 _add_hashes(column.values[tile], seeds[name], totals)
             if column.nulls is not None:
                 hashes[tile] += totals * ~column.nulls[tile]
+    for name, rare in all_rare_rows.items():
+        hashes[rare.rows] += entries[name][rare.indices] - entries[name][rare.common_index]
     return hashes
 
 
@@ -114,14 +117,6 @@ def create_digest_column(texts: pa.Array) -> Column:
 
 def _decode_text(content: NDArray[np.uint8]) -> str:
     return str(content.data, "utf-8", "surrogateescape")
-
-
-def _find_common_index(column: Column) -> int | None:
-    """Return the dictionary index of nearly all of the first rows, if no row is null."""
-    head = column.values[:_EXAMINED_ROW_COUNT]
-    if column.nulls is not None or len(head) < _EXAMINED_ROW_COUNT:
-        return None
-    return int(head[-1]) if np.count_nonzero(head != head[-1]) < _MAXIMUM_OTHER_COUNT else None
 
 
 def _digest_labels(labels: Iterable[str]) -> Hashes:

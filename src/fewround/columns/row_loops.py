@@ -86,14 +86,6 @@ def add_entries(entries: NDArray[np.uint64], indices: NDArray[Any], totals: NDAr
     _add_entries(view_bits(entries), view_bits(indices), totals)
 
 
-def add_other_entries(
-    entries: NDArray[np.uint64], indices: NDArray[Any], common_index: int, totals: NDArray[Any]
-) -> None:
-    """Like `add_entries`, less `entries[common_index]`. It is faster if most rows have that."""
-    differences = entries - entries[common_index]
-    _add_other_entries(view_bits(differences), *_view_runs(indices), common_index, totals)
-
-
 def renumber_indices(
     new_indices: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]
 ) -> None:
@@ -153,7 +145,6 @@ def compile_row_loops() -> None:
         indices = np.zeros(1, index_type)
         find_used_entries(indices, 1)
         add_entries(np.zeros(1, np.uint64), indices, np.zeros(1, np.uint64))
-        add_other_entries(np.zeros(1, np.uint64), indices, 0, np.zeros(1, np.uint64))
         for new_type in (np.uint8, np.uint16, np.uint32):
             renumber_indices(np.zeros(1, new_type), indices, np.zeros(1, new_type))
         for entry_type in (np.uint8, np.uint16, np.uint32, np.uint64):
@@ -191,20 +182,6 @@ def _is_run(indices: NDArray[Any], words: NDArray[np.uint64], start: int) -> boo
     for offset in range(_RUN_LENGTH * size // 8):
         difference |= words[first + np.uint64(offset)] ^ rotated
     return bool(difference == 0)
-
-
-@define_kernel
-def _add_other_entries(
-    entries: NDArray[Any],
-    indices: NDArray[Any],
-    words: NDArray[Any],
-    common_index: int,
-    totals: NDArray[Any],
-) -> None:
-    for start in range(0, len(indices), _RUN_LENGTH):
-        if not (indices[start] == common_index and _is_run(indices, words, start)):
-            for row in range(start, min(start + _RUN_LENGTH, len(indices))):
-                totals[np.uint64(row)] += entries[indices[np.uint64(row)]]
 
 
 @define_kernel

@@ -2,8 +2,9 @@
 
 import numpy as np
 
+from fewround.columns.rare_rows import list_other_rows
 from fewround.protocol.rows import Column
-from fewround.segments import entries, histories, merging, packing, reader, records, sparse, staging
+from fewround.segments import entries, histories, merging, packing, reader, records, staging
 from fewround.segments.codes import Codes, DictionaryCoder
 from fewround.segments.scratch import Scratch
 
@@ -37,7 +38,7 @@ def compile_packing() -> None:
             codes.append(Codes(indices, words + 1, 1))
             entries.count_codes(indices, 2)
             packing.has_other_value(words, indices, indices)
-        sparse.list_other_rows(indices, 0, words.copy())
+        list_other_rows(indices, 0, words.copy())
         record_format.allocate_bits({"": codes})
         records.TileEncoder(record_format, {"": codes}).encode_rows(0, 1, tile)
         record_format.extract_codes(dict(enumerate(tile)), "", 0, indices)

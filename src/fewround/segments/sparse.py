@@ -2,16 +2,14 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
-from typing import Any
 
 import numpy as np
-from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from fewround.columns.construction import create_null_column
 from fewround.columns.operations import expand_entries, get_entries, select_rows
+from fewround.columns.rare_rows import find_rare_rows, list_other_rows
 from fewround.columns.row_loops import find_true_indices, view_bits
-from fewround.jit import define_kernel
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.messages import count_rows
 from fewround.protocol.rows import Batch, Column
@@ -34,7 +32,6 @@ from fewround.segments.format import (
 from fewround.segments.records import Words
 
 _CHUNK_ROW_COUNT = 2**20
-_LINE_WORD_COUNT = 8
 
 
 def extract_sparse_rows(
@@ -77,43 +74,15 @@ def _list_nonzero(column: Column, role: Role, rows: Words) -> int:
     bits = view_bits(get_entries(column))  # they distinguish -0.0
     zero_codes = [0] if column.dictionary is None else np.flatnonzero(bits == 0).tolist()
     if column.nulls is None and len(zero_codes) == 1:
+        rare = None if column.dictionary is None else find_rare_rows(column.values)
+        if rare and rare.common_index == zero_codes[0]:
+            rows[: len(rare.rows)] = rare.rows
+            return len(rare.rows)
         return list_other_rows(column.values, zero_codes[0], rows)
     is_nonzero = expand_entries(column, bits != 0)
     return list_other_rows(
         is_nonzero if column.nulls is None else is_nonzero | column.nulls, 0, rows
     )
-
-
-def list_other_rows(values: NDArray[Any], bits: int, rows: Words) -> int:
-    """Set the first of `rows` to the indices of the `values` without these `bits`."""
-    unsigned = view_bits(values)
-    word_count = len(values) * values.itemsize // 8
-    words = unsigned[: word_count * 8 // values.itemsize].view(np.uint64)
-    pattern = np.uint64(bits * ((2**64 - 1) // (2 ** (8 * values.itemsize) - 1)))
-    return _list_other_rows(unsigned, words, pattern, rows)
-
-
-@define_kernel
-def _list_other_rows(values: NDArray[Any], words: NDArray[Any], pattern: Any, rows: Words) -> int:
-    """`words` are the bytes of `values`. A cache line of `pattern` is skipped at once."""
-    word_size, count = 8 // values.itemsize, np.uintp(0)
-    value = pattern >> np.uint64(64 - 8 * values.itemsize)
-    line_count = len(words) // _LINE_WORD_COUNT
-    for line in range(line_count):
-        mask = np.uint8(0)
-        for word in range(_LINE_WORD_COUNT):
-            is_other = words[np.uintp(line * _LINE_WORD_COUNT + word)] != pattern
-            mask = np.uint8(mask | is_other << word)
-        while mask:
-            first_row = (line * _LINE_WORD_COUNT + trailing_zeros(mask)) * word_size
-            for row in range(first_row, first_row + word_size):
-                rows[count] = row
-                count += np.uintp(values[np.uintp(row)] != value)
-            mask = np.uint8(mask & mask - 1)
-    for row in range(line_count * _LINE_WORD_COUNT * word_size, len(values)):
-        rows[count] = row
-        count += np.uintp(values[row] != value)
-    return int(count)
 
 
 def _select_sources(chunk: SparseChunk, source_indices: NDArray[np.int64]) -> SparseChunk:

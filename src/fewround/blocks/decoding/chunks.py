@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from fewround.blocks.checksums import VerifiedFile
 from fewround.columns.construction import select_index_dtype
 from fewround.columns.memory import allocate_array
+from fewround.columns.rare_rows import shorten_indices
 from fewround.parquet.bit_packing import PADDING_BYTES, Bytes
 from fewround.parquet.footer import PHYSICAL_TYPES, ChunkLocation
 from fewround.parquet.labels import NO_LABEL_TABLE
@@ -89,7 +90,7 @@ class ChunkDecoder:
         outputs = (entries, index_bytes, index_dtype.itemsize, scratch[:0], 0, levels)
         index_count, _ = decode_pages(data, pages, context, scratch, *outputs, *NO_LABEL_TABLE)
         indices = index_bytes.view(index_dtype)[:index_count]
-        if index_count < 0 or (index_count and int(indices.max()) >= entry_count):
+        if index_count < 0 or (index_count and int(shorten_indices(indices).max()) >= entry_count):
             raise UnsupportedChunkError
         dictionary = self._parse_dictionary(entries, entry_count)
         return DecodedPages(indices, dictionary, levels, row_count)

@@ -139,7 +139,7 @@ class BlockReader:
         return self._get_cached_reader().cache.get_column(get_cache_key(rows, name))
 
     def add_decoded_column(self, rows: RowsKey, name: str, column: Column) -> None:
-        if _is_cacheable(column):
+        if self._hashed_types is None and _is_cacheable(column):  # a commit's reader has no cache
             self.cache.put_column(get_cache_key(rows, name), column)
 
     def record_columns(self, dataset: str, rows: RowsKey, columns: dict[str, Column]) -> None:
