@@ -4,6 +4,7 @@ import pytest
 
 from fewround.coordinator.core import events
 from fewround.coordinator.core.machine import Core
+from fewround.coordinator.core.slow_workers import _Trial
 from fewround.coordinator.core.worker_registry import Liveness
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.datasets import Block, FileEntry, Inventory, Snapshot
@@ -313,6 +314,26 @@ def test_quorum_omits_the_last_task_within_half_of_its_margin(quorum_share, is_c
     assert not cluster.outputs
     cluster.advance_time(0.1)
     assert bool(cluster.outputs) == is_closed
+
+
+@pytest.mark.parametrize("is_absent", [False, True])
+@pytest.mark.parametrize(("quorum_share", "is_repeated"), [(0.75, False), (0.95, True)])
+def test_quorum_repeats_no_task_of_an_absent_or_slow_worker_that_it_can_omit(
+    is_absent, quorum_share, is_repeated
+):
+    cluster = Cluster([f"w{index}" for index in range(12)])
+    complete_all_tasks(cluster)
+    if is_absent:
+        cluster.handle_event(events.WorkerDisconnected("w0"))
+    else:
+        cluster.core.registry.slow_workers._trials["w0"] = _Trial(0.0)
+    cluster.outputs.clear()
+    tasks = cluster.start_exchange(quorum_share=quorum_share)
+    assert any(task.borrowed_block_ids for task in tasks.values()) == is_repeated
+    for worker, task in tasks.items() if not is_repeated else ():
+        if worker != "w0":
+            cluster.complete_task(worker, task)
+    assert len(cluster.outputs) != is_repeated
 
 
 def test_timeout_follows_the_delay_of_the_link(cluster):

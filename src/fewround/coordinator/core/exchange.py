@@ -131,7 +131,8 @@ class ExchangeRun:
         is_timed = self.coverage.token.exchange_index and self._request.measures_speed
         self._repeated_task_count = len(instructions) if is_timed and not self.accepts_quorum else 0
         row_count = sum(entry.part.row_count for entry in self.outstanding.values())
-        if row_count < self._job.snapshot.row_count:
+        self._policy.record_plan(self.outstanding.values())
+        if row_count < self._job.snapshot.row_count and not self._policy.expects_quorum:
             instructions += self._schedule_rows()
         else:
             self._scheduled_version = self._registry.version

@@ -50,10 +50,17 @@ class StragglerPolicy:
             self._quorum_row_count = request.quorum_share * row_count
             tail_share = min(_TAIL_SHARE, (1 - request.quorum_share) / 2)
             self._tail_row_count = (1 - tail_share) * row_count
+        self.expects_quorum = False  # from the workers that were neither absent nor suspect
         self._started_at = registry.now
         self._deadline = math.inf  # of the tail
         self._reply_count = 0
         self._seconds_per_row: list[float] = []
+
+    def record_plan(self, tasks: Iterable[Assignment]) -> None:
+        rows = (x.part.row_count for x in tasks if not self._registry.is_suspect(x.worker))
+        self.expects_quorum = (
+            self._quorum_row_count < math.inf and sum(rows) >= self._quorum_row_count
+        )
 
     def record_reply(self, part: Part, seconds: float) -> None:
         self.covered_row_count += part.row_count
@@ -82,6 +89,8 @@ class StragglerPolicy:
         A slow worker's stored results still take less time than a replica's pass over the rows.
         """
         registry = self._registry
+        if self.expects_quorum and entry.worker in registry.slow_workers:
+            return False  # its replicas have the rows from earlier rounds
         if (registry.is_suspect if self._reads_rows else registry.is_unresponsive)(entry.worker):
             return True
         return entry.state is TaskState.SLOW and self.covered_row_count < self._quorum_row_count
