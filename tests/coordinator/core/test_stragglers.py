@@ -322,6 +322,7 @@ def test_quorum_repeats_no_task_of_an_absent_or_slow_worker_that_it_can_omit(
     is_absent, quorum_share, is_repeated
 ):
     cluster = Cluster([f"w{index}" for index in range(12)])
+    cluster.start_exchange()
     complete_all_tasks(cluster)
     if is_absent:
         cluster.handle_event(events.WorkerDisconnected("w0"))
