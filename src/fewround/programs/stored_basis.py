@@ -34,7 +34,7 @@ _SUPPORTED_OPTIONS: tuple[str, ...] = (
     "dispersion",
     "terms",
 )
-_SUPPORTED_OPTIONS += ("tables", "models")
+_SUPPORTED_OPTIONS += ("tables", "models", "mean_bounds")
 _SUPPORTED_TERM_FIELDS = ("name", "factor_indices", "variable_index", "parameter_indices")
 
 

@@ -413,3 +413,13 @@ def test_levels_that_were_saved_with_decomposed_accents(tmp_path, factor, legacy
     actual, expected = Fit(site.document), Fit(site.fit_rows(1e-5))
     assert np.abs((actual.params.array - expected.params) / expected.bse).max() <= 0.01
     np.testing.assert_allclose(actual.bse, expected.bse, rtol=0.01)
+
+
+def test_model_with_mean_bounds_reads_only_the_new_block(tmp_path):
+    site = Site(tmp_path, is_idle=True, mean_bounds={"age": (30, 70)})
+    for seed, shift, status in ((10, 0, "passed"), (11, 40, "broken")):
+        block = create_block(seed, 200)
+        site.blocks[key := f"new-{seed}"] = block.assign(age=block.age + shift)
+        night = site.refit()
+        assert night.read_ids == {key}
+        assert night.document["changes"]["limits"][-1]["status"] == status
