@@ -16,6 +16,7 @@ from fewround.cli.commit_arguments import collect_assignments
 from fewround.cli.csv_arguments import create_csv_format, describe_blank_rows
 from fewround.cli.output import check_output_path, print_document
 from fewround.cli.result_arguments import load_verified_fit
+from fewround.client.text import format_count
 from fewround.errors import RefusalError
 from fewround.files import stream_atomically
 from fewround.results.csv_output import format_csv
@@ -80,7 +81,9 @@ def print_summary(
 ) -> None:
     fallback_row_counts, extrapolation = dict(scorer.fallback_row_counts), scorer.extrapolation
     path = arguments.output
-    lines = [f"Wrote {row_count:,} rows with the column {arguments.column!r} to {path}."]
+    lines = [
+        f"Wrote {format_count(row_count, 'row')} with the column {arguments.column!r} to {path}."
+    ]
     lines += [*describe_blank_rows(blank_row_count), *scorer.list_notices()]
     document = {
         "path": path,

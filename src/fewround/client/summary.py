@@ -54,9 +54,11 @@ def format_model(model: ModelSpecification) -> str:
     settings = [
         f"{key}: {getattr(model, key)}"
         for key in model.__struct_fields__
-        if key not in ("terms", "attachments", *ATTACHED_OPTIONS)
+        if key not in ("terms", "attachments", "mean_bounds", *ATTACHED_OPTIONS)
         and getattr(model, key) != getattr(defaults, key)
     ]
+    for name, (lower, upper) in (model.mean_bounds or {}).items():
+        settings.append(f"mean {name}: {lower:g} to {upper:g}")
     settings += [f"{key}: {text}" for key, text in model.describe_attachments().items()]
     lines = [" ".join(text.split()) for text in model.list_definitions()]
     return "\n".join(map(escape_text, [*lines, ", ".join(settings)]))

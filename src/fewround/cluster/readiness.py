@@ -7,6 +7,7 @@ from collections.abc import Callable
 from fewround.client.client import Client
 from fewround.client.endpoint import Endpoint
 from fewround.client.errors import ClientError
+from fewround.client.text import format_count
 from fewround.cluster.etcd import is_member_healthy
 from fewround.cluster.processes import is_paused, start_nodes
 from fewround.cluster.state import HOST, ClusterError, LocalCluster, LocalNode
@@ -29,8 +30,9 @@ def start_stopped_nodes(cluster: LocalCluster, on_notice: Callable[[str], None])
         stopped = [node for node in cluster.list_nodes() if not node.is_running()]
         check_started_nodes(cluster, [node for node in stopped if node in started])
         if stopped:
-            counts = Counter(node.role for node in stopped)
-            on_notice(f"Starting nodes: {', '.join(f'{counts[role]} {role}' for role in counts)}")
+            counts = Counter(node.role.replace("etcd", "etcd member") for node in stopped)
+            names = (format_count(count, role) for role, count in counts.items())
+            on_notice(f"Starting nodes: {', '.join(names)}")
             start_nodes(cluster, stopped, on_notice)
             started += stopped
         pending = list_unready_nodes(cluster, list(dict.fromkeys(pending + stopped)))

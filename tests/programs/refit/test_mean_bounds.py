@@ -56,6 +56,7 @@ def test_weak_column_in_another_unit_breaks_its_bounds(term, unit):
     }
     assert limit["means"] == [expected]
     assert "bad (mileage has the mean" in Fit(document).render_report()
+    assert "mean mileage: 11000 to 14000" in Fit(document).summary()
 
 
 def test_mean_is_of_the_selected_values_of_the_whole_file(monkeypatch):
