@@ -18,7 +18,8 @@ def test_guides_on_the_trial_cluster(tmp_path):
     check_examples(
         [
             *("local-cluster.md", "monitoring.md", "store.md"),
-            *("commands.md", "python.md", "http-api.md", "covariance.md", "csv.md"),
+            *("commands.md", "python.md", "http-api.md", "formulas.md"),
+            *("covariance.md", "csv.md"),
             *("datasets.md", "repeated-rows.md", "column-types.md", "delta.md"),
             *("penalties.md", "refit.md"),
         ],
