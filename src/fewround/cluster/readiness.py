@@ -31,8 +31,8 @@ def start_stopped_nodes(cluster: LocalCluster, on_notice: Callable[[str], None])
         check_started_nodes(cluster, [node for node in stopped if node in started])
         if stopped:
             counts = Counter(node.role.replace("etcd", "etcd member") for node in stopped)
-            names = (format_count(count, role) for role, count in counts.items())
-            on_notice(f"Starting nodes: {', '.join(names)}")
+            groups = (format_count(count, role) for role, count in counts.items())
+            on_notice(f"Starting nodes: {', '.join(groups)}")
             start_nodes(cluster, stopped, on_notice)
             started += stopped
         pending = list_unready_nodes(cluster, list(dict.fromkeys(pending + stopped)))
