@@ -23,8 +23,6 @@ LINKING_PAGES += sorted((ROOT / "journal").rglob("*.md"))
 MANUAL = "\n".join(page.read_text() for page in PAGES)
 GUIDE_INDEX = PAGES[0].read_text().split("### Guides")[1].split("### Reference")[0]
 GUIDES = re.findall(r"\(docs/([\w-]+\.md)\)", GUIDE_INDEX)
-# Their examples are not converted yet.
-UNCONVERTED_GUIDES = {"selection.md", "review.md"}
 
 
 def read_prose(page):
@@ -73,7 +71,7 @@ def test_readme_has_at_most_900_words():
     assert len(PAGES[0].read_text().split()) <= 900
 
 
-@pytest.mark.parametrize("name", sorted(set(GUIDES) - UNCONVERTED_GUIDES))
+@pytest.mark.parametrize("name", GUIDES)
 def test_guide_begins_with_an_example_and_its_output(name):
     text = (ROOT / "docs" / name).read_text()
     first_section = "".join(re.split(r"^## ", text, flags=re.M)[:2])
@@ -84,7 +82,7 @@ def test_a_test_runs_the_examples_of_each_guide():
     source = "".join(path.read_text() for path in (ROOT / "tests").rglob("test_*.py"))
     page_lists = re.findall(r"check_examples\(\s*\[(.*?)\]", source, re.S)
     run_pages = re.findall(r'"([\w-]+\.md)"', "".join(page_lists))
-    assert GUIDES and set(GUIDES) - set(run_pages) - UNCONVERTED_GUIDES == set()
+    assert GUIDES and set(GUIDES) - set(run_pages) == set()
 
 
 def test_journal_index_lists_every_decision_and_area_of_bugs():

@@ -26,9 +26,10 @@ _VARIABLE_TEXT = re.compile(
     r"""
     [0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12} | \b[0-9a-f]{16,32}\b  # ids
     | \d{4}-\d\d-\d\d\ \d\d:\d\d:\d\d | (?<=expire\ on\ )[\d-]+      # times
-    | 127\.0\.0\.1:\d+ | (?<=took\ )\d+\ rounds? | (?<=version\ )\d+\.\d+\.\d+
-    | (?<=127\.0\.0\.1)\ +\d+\ +\S+\ +\d+$                      # a worker's load
-    | [\d.]+\ (s|ms|seconds|kB|KiB|MB|MiB)\b
+    | 127\.0\.0\.1:\d+ | (?<=version\ )\d+\.\d+\.\d+                 # a port, the release
+    | (?<=127\.0\.0\.1)\ +\d+\ +\S+\ +\d+$                           # a worker's load
+    | \d+\ rounds? | (?<=are\ within\ )[\d.]+%                       # effects of the pilot
+    | [\d.]+\ (s|ms|seconds|kB|KiB|MB|MiB)\b                         # durations and sizes
     """,
     re.X,
 )
@@ -45,11 +46,18 @@ class Example:
     output: str = ""
 
 
+def read_page(page):
+    """Return the text of `page`. "NAME.md#TITLE" selects the section whose title begins so."""
+    name, _, title = page.partition("#")
+    text = (DOCS_DIRECTORY / name).read_text()
+    return text.split(f"\n## {title}")[1].split("\n## ")[0] + "\n" if title else text
+
+
 def run_examples(pages, directory):
     """Return the examples of `pages`, after running them beside their files in `directory`."""
     examples = []
     for page in pages:
-        text = (DOCS_DIRECTORY / page).read_text()
+        text = read_page(page)
         for content, name in _FILE.findall(text):
             (directory / name).write_text(content)
         examples += [Example(page, *match.groups()) for match in _EXAMPLE.finditer(text)]
@@ -117,7 +125,7 @@ def is_same_number(shown_number, number):
 
 def update_output(example):
     """Replace the example's `text` block in its page by its output."""
-    path = DOCS_DIRECTORY / example.page
+    path = DOCS_DIRECTORY / example.page.partition("#")[0]
     start = f"```sh\n{example.commands}```\n\n```text\n"
     old_block, new_block = (f"{start}{text}```" for text in (example.shown_output, example.output))
     path.write_text(path.read_text().replace(old_block, new_block, 1))

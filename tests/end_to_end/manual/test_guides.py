@@ -21,7 +21,7 @@ def test_guides_on_the_trial_cluster(tmp_path):
             *("commands.md", "python.md", "http-api.md", "formulas.md"),
             *("covariance.md", "csv.md"),
             *("datasets.md", "repeated-rows.md", "column-types.md", "delta.md"),
-            *("penalties.md", "refit.md"),
+            *("penalties.md", "selection.md", "review.md", "refit.md"),
         ],
         tmp_path,
     )

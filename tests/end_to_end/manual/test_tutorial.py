@@ -1,11 +1,7 @@
-"""Runs the commands and the Python code of docs/tutorial.md as they are printed."""
+"""The examples of docs/tutorial.md run, and their results agree with independent ones."""
 
-import os
 import re
 import shutil
-import subprocess
-import sys
-from pathlib import Path
 
 import duckdb
 import numpy as np
@@ -14,35 +10,12 @@ import statsmodels.api as sm
 import statsmodels.formula.api as smf
 
 from fewround import Fit
-from fewround.cluster.local import stop_cluster
 from fewround.columns.row_loops import compute_hashes
 from tests.support import fremtpl
-from tests.support.cluster import create_environment
+from tests.support.manual import check_examples, read_page, run_examples
 
-TUTORIAL = Path(__file__).parents[3] / "docs" / "tutorial.md"
-_, DEVELOPMENT, TARIFF, PRICING = re.split(r"^## Part .*", TUTORIAL.read_text(), flags=re.M)
-
-
-def run_code_blocks(text, language, command, directory):
-    blocks = re.findall(rf"^```{language}\n(.*?)^```", text, re.M | re.S)
-    path = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"]])
-    process = subprocess.run(
-        [*command, "".join(blocks)],
-        cwd=directory,
-        env=create_environment() | {"PATH": path},
-        capture_output=True,
-        text=True,
-    )
-    assert process.returncode == 0, process.stderr
-    return process.stdout
-
-
-def run_commands(text, directory):
-    try:
-        return run_code_blocks(text, "sh", ["bash", "-euc"], directory)
-    finally:
-        if (directory / "state").exists():
-            stop_cluster(directory / "state")
+PARTS = ["tutorial.md#Part 1", "tutorial.md#Part 2"]
+DEVELOPMENT, TARIFF = map(read_page, PARTS)
 
 
 def generate_policies(row_count=100_000):
@@ -64,9 +37,10 @@ def generate_policies(row_count=100_000):
 def test_development_of_a_frequency_model_and_its_tariff(tmp_path):
     if fremtpl.DATA_PATH.exists():
         shutil.copy(fremtpl.DATA_PATH, tmp_path)
+        output = check_examples(PARTS, tmp_path)
     else:
         generate_policies().to_parquet(tmp_path / fremtpl.DATA_PATH.name)
-    output = run_commands(DEVELOPMENT + TARIFF, tmp_path)
+        output = "".join(example.output for example in run_examples(PARTS, tmp_path))
     plain, splines = (Fit.load(tmp_path / f"{name}.json").result for name in ("plain", "splines"))
     assert splines.holdout.deviance < plain.holdout.deviance
     assert splines.model.alpha > 0 and len(splines.cross_validation.path) == 20
@@ -102,8 +76,7 @@ def check_tariff(directory):
 
 
 def test_severity_and_pure_premium(tmp_path):
-    output = run_commands(PRICING, tmp_path)
-    assert "risk_premium" in run_code_blocks(PRICING, "python", [sys.executable, "-c"], tmp_path)
+    output = check_examples(["tutorial.md#Part 3"], tmp_path)
     assert "is verified" in output
     assert abs(float(re.search(r"^Pure premium.*/expected ([\d.]+)", output, re.M)[1]) - 1) < 0.05
     assert abs(Fit.load(tmp_path / "premium.json").result.actual_over_expected - 1) < 0.01
