@@ -75,3 +75,4 @@ XlsxWriter writes 16 digits, which merged the two rows on the sides of a step, s
 | `export severity.json frequency.json` kept the claim count as the exposure, and so priced claim-free policies at 0 | The order is checked against the fits' responses |
 | The rounded query gave `log(0)` the price of the nearest row | It checks each term's operands too |
 | A workbook had the key `00900` as text for rows with the number 900 | Keys have the rows' type, also in `tables` |
+| The query skipped the key `20240113` of date rows, and so took the default | Keys go through the parser of `predict`. A level that it cannot read is refused |

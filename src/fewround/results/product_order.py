@@ -22,7 +22,11 @@ def check_product_order(frequency: Design, severity: Design) -> None:
             f" first fit does not predict. {remedy}"
         )
         raise RefusalError("invalid_model", message, [item.name])
-    if (item := second.offset) and _share_column(item, first.response):
+    check_severity_offset(frequency, severity)
+
+
+def check_severity_offset(frequency: Design, severity: Design) -> None:
+    if (item := severity.roles.offset) and _share_column(item, frequency.roles.response):
         message = (
             f"The severity model's offset {item.name} reads the response of the frequency model, so"
             " the product would count it twice. Give it the claim count as its exposure instead."

@@ -14,7 +14,7 @@ from fewround.programs.review.merged_designs import merge_terms
 from fewround.programs.review.pure_premium import check_links
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
-from fewround.results.product_order import check_product_order
+from fewround.results.product_order import check_severity_offset
 
 
 def multiply_fits(frequency: FitResult, severity: FitResult) -> FitResult:
@@ -24,7 +24,7 @@ def multiply_fits(frequency: FitResult, severity: FitResult) -> FitResult:
     """
     first, second = (_remove_term_options(load_model(fit)[0]) for fit in (frequency, severity))
     check_links(first, second)
-    check_product_order(first, second)
+    check_severity_offset(first, second)
     taken = {item.name: item.expression for item in first.variables}
     variables = (
         x if taken.get(x.name, x.expression) == x.expression else replace(x, name=_rename(x.name))

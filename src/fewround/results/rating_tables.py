@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from fewround.errors import RefusalError
+from fewround.expressions.label_operators import convert_keys
 from fewround.expressions.lookups import LOOKUP_OPERATORS, list_lookup_pairs
 from fewround.expressions.nodes import Expression, create_column, list_summands
 from fewround.expressions.source_text import find_source_text
@@ -27,6 +28,8 @@ from fewround.model.design.periods import find_latest_period
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import EvaluationResult, FitResult, exponentiate
+from fewround.protocol.rows import Column
+from fewround.protocol.schema import LogicalKind
 from fewround.results.effects import NULL, Effect, FittedModel, has_fitted_rows
 
 Document = dict[str, Any]
@@ -313,22 +316,30 @@ def _list_operands(product: Expression) -> list[Expression]:
 
 def list_typed_pairs(design: Design, lookup: Expression) -> tuple[list[Any], list[Any]]:
     """Return the keys with the type that the rows have, such as 900 for `00900`, and the values."""
-    return list_lookup_pairs(lookup, _is_numeric(design, lookup.arguments[0]))
+    kind = _find_kind(design, lookup.arguments[0])
+    is_numeric = None if kind in ("stored", "mixed") else kind in ("number", "boolean")
+    keys, values = list_lookup_pairs(lookup, is_numeric)
+    if kind == "date":
+        keys = convert_keys(lookup, Column("date", np.zeros(0, np.int32)), keys)
+    return keys, values
 
 
-def _is_numeric(design: Design, key: Expression) -> bool | None:
-    """Return None for a column without a saved type."""
+def _find_kind(design: Design, key: Expression) -> LogicalKind:
     if key.operator == "column":
-        kind = next(
-            (x.kind for name, x in design.roles.column_types if name == key.constants[0]), "stored"
-        )
-        return None if kind in ("stored", "mixed") else kind in ("number", "boolean")
+        types = dict(design.roles.column_types)
+        return types[name].kind if (name := str(key.constants[0])) in types else "stored"
     if key.operator in ("where", "fillna", "legacy"):
-        return _is_numeric(design, key.arguments[-1])
+        return _find_kind(design, key.arguments[-1])
     if key.operator in ("constant", *LOOKUP_OPERATORS):
         values = key.constants if key.operator == "constant" else list_lookup_pairs(key)[1]
-        return not isinstance(values[0], str)
-    return key.operator not in ("cut", "group", "date")
+        return "text" if isinstance(values[0], str) else "number"
+    return (
+        "date"
+        if key.operator == "date"
+        else "text"
+        if key.operator in ("cut", "group")
+        else "number"
+    )
 
 
 def _tabulate_lookup(

@@ -233,6 +233,6 @@ def test_rating_tables_list_fixed_relativities_and_draw_no_curve_over_keys():
     fit = fit_zones(ZONES, NUMBERED, formula, terms=None)
     rows = fit.get_rating_tables(per_value=True)
     fixed = rows[rows.table == "offset(postcode)"].set_index("level_1").relativity
-    np.testing.assert_allclose(fixed[ZONES.postcode], ZONES.loading)
+    np.testing.assert_allclose(fixed[ZONES.postcode.astype(int).astype(str)], ZONES.loading)
     assert rows.variable.dropna().str.startswith("I(lookup").tolist() == [True]
     assert "300 keys" in fit.render_report(fewround.evaluate(fit, NUMBERED))

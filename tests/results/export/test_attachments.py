@@ -8,6 +8,7 @@ import fewround
 from fewround import RefusalError
 from tests.support.exports import (
     HOSTILE_LABELS,
+    create_table,
     predict_each_row,
     price_with_workbook,
     read_workbook,
@@ -81,6 +82,17 @@ def test_large_table_keeps_each_key_and_value(keys, check_query):
     fit = fewround.fit(rows, formula, tables={"t": table})
     assert "string_to_array" in fit.render_sql()
     check_query(fit.render_sql(), rows, fit.predict(rows))
+
+
+@pytest.mark.parametrize("keys", [[20240101, 20240105], ["2024-01-01", "2024-01-05"]])
+def test_table_has_dates_as_keys(keys, check_query):
+    rows, tables = create_table(200), {"t": {"day": keys, "loading": [2.0, 3.0]}}
+    offset = "log(lookup(day, t.loading, default=1))"
+    fit = fewround.fit(rows, "claims ~ area", offset=offset, tables=tables)
+    assert fit.predict(rows).nunique() == 12
+    check_query(fit.render_sql(), rows, fit.predict(rows))
+    _, _, sheet = read_workbook(fit.render_workbook()).values()
+    assert [row[0] for row in sheet[1:3]] == ["2024-01-01", "2024-01-05"]
 
 
 def test_query_has_nested_fits_and_a_workbook_refuses_them(check_query):

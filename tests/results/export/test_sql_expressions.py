@@ -75,6 +75,7 @@ EXPRESSIONS = [
     *("year(quoted_at)", "month(sold_at)", "date(quoted_at) - start", "quoted_at - start"),
     *("(quoted_at >= '2024-01-01') + 0", "(sold_at < '2024-01-01 00:00+02:00') + 0"),
     *("logged_at - day", "year(logged_at)", "sold_at - day"),
+    "(day in ['20240102']) + lookup(day, {'2024-W01-5': 3, '2024-01-01T00': 5}, default=1)",
     "lookup(area, {'A': 1, 'B': 2, 'C': 3, 'D': 4}) / lookup(n, {1: 3}, default=2)",
     "fillna(lookup(fuel, {'diesel': 1, 'petrol': 2}), lookup(area, {'A': 1}, default=0.5))",
     "fillna(lookup(n, {1: 1, 2: 2, 3: 3, 4: 4, 5: 5, 6: 6, 7: 7}), 9)",

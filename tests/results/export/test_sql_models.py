@@ -67,6 +67,7 @@ FORMULAS = [
     "period(renewal, format='%m/%y') + period(n, format='%n')",
     "period(cut(age, [0, 40, 90, 130]), format='%n')",
     "C(day) + C(month(start))",
+    "C(day, missing='unknown', fallback='2024-01-01')",
     "C(year(start)) + C(date(quoted_at))",
 ]
 
@@ -174,6 +175,13 @@ def test_labels_stay_text_if_a_backslash_escapes_quotes(databases):
     with postgresql.connection.transaction():
         postgresql.connection.execute("SET LOCAL standard_conforming_strings = off")
         assert postgresql.predict_rows(fit.render_sql(), rows) == pytest.approx(fit.predict(rows))
+
+
+def test_infinite_date_as_a_level_is_refused():
+    days = pa.array([0, 2**31 - 1] * 10, pa.int32()).cast(pa.date32())
+    fit = fewround.fit(pa.table({"day": days, "y": [1] * 20}), "y ~ C(day, fallback='1970-01-01')")
+    with pytest.raises(RefusalError, match="no time from the year 1 to 9999"):
+        fit.render_sql()
 
 
 def test_names_that_sql_confuses_are_refused():

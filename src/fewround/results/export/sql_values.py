@@ -9,10 +9,10 @@ from typing import Literal
 
 import numpy as np
 
-from fewround.columns.logical_types import ISO_TIME
 from fewround.columns.operations import find_float32_alias
 from fewround.columns.text import normalize_label
 from fewround.expressions.nodes import ONE
+from fewround.expressions.operands import EvaluationError
 from fewround.expressions.times import convert_to_local_times, convert_to_timestamps
 from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import UTC_ZONE, Column
@@ -269,11 +269,14 @@ def map_labels(
     """Return the one of `results` that has the label `value`, or null."""
     value = bind_label(query, value)
     if value.kind == "time":
-        times = {
-            parse_time(label, value.time_zone, True): result
-            for label, result in results.items()
-            if isinstance(label, str) and ISO_TIME.fullmatch(label)
-        }
+        times = {}
+        for label, result in results.items():
+            try:
+                times[parse_time(str(label), value.time_zone, True)] = result
+            except EvaluationError:  # the label of null rows need not be a time
+                if re.match(r"-?\d+-\d\d-\d\d", str(label)):
+                    problem = f"its label {label!r} is no time from the year 1 to 9999; group it"
+                    raise UnsupportedExpressionError(problem) from None
         return query.map_keys(convert_to_local_time(query, value), times, sql_type, name)
     if value.kind == "text":
         texts = {format_label(label): result for label, result in results.items()}
