@@ -6,6 +6,7 @@ costs them only its delivery.
 """
 
 import asyncio
+import functools
 import gc
 import multiprocessing
 import time
@@ -61,6 +62,8 @@ class EmulatedDataset:
     initial_count: int
     initial_file_rows: int
     delivered_file_rows: int
+    # The sums are multiplied to each task's row count, as a run's verification requires.
+    scales_sums: bool = False
     night: Any = field(default_factory=create_shared_integer)
     # Each owner's files below this index have moved to another directory.
     moved_count: Any = field(default_factory=create_shared_integer)
@@ -123,9 +126,15 @@ class SharedState:
         return self._replies[task.token]
 
     async def _encode_reply(self, task):
-        """Return the encoded aggregate. Real workers encode theirs at the same time."""
-        reply = await self.runner.run_task(task)
-        return Raw(encode_value(compact_aggregate(reply.aggregate)))
+        """Return a function of a task's row count, whose result is the encoded aggregate."""
+        aggregate = compact_aggregate((await self.runner.run_task(task)).aggregate)
+
+        @functools.cache  # real workers encode theirs at the same time
+        def encode_aggregate(scale):
+            return Raw(encode_value(replace(aggregate, sums=aggregate.sums * scale)))
+
+        real_count, is_scaled = messages.count_rows(self.ranges), self.dataset.scales_sums
+        return lambda row_count: encode_aggregate(row_count / real_count if is_scaled else 1)
 
 
 def create_samples(ranges, maximum_hash, generator):
@@ -328,7 +337,7 @@ class EmulatedWorker:
             self.started_tasks[task.token, task.index] = time.monotonic(), row_count
             await asyncio.sleep(seconds)
             del self.started_tasks[task.token, task.index]
-        aggregate = await asyncio.shield(future)
+        aggregate = (await asyncio.shield(future))(row_count)
         if 2**17 < len(aggregate) < messages.MINIMUM_UPLOAD_BYTES:
             await self.state.yield_to_heartbeats()
         fields = task.token, task.index, row_count, seconds

@@ -75,24 +75,37 @@ class Connection:
 
 
 def _read_delivery_files(paths: list[str]) -> tuple[list[Document], dict[str, bytes]]:
-    """Return each file's name with the digests of its segments, and the segments by digest."""
+    """Return each file's description, and the segments of the concatenated files by digest.
+
+    The number of uploads thus follows the delivery's size, and not its number of parts.
+    """
     from hashlib import sha256
 
-    files, segments, byte_count = [], {}, 0
+    buffers, extents, byte_count = [bytearray()], [], 0
     for path in paths:
-        digests = []
+        offset = byte_count
         try:
             with open(path, "rb") as file:  # noqa: PTH123
-                while segment := file.read(MAXIMUM_UPLOAD_BYTES):
-                    if (byte_count := byte_count + len(segment)) > MAXIMUM_DELIVERY_BYTES:
+                while content := file.read(MAXIMUM_UPLOAD_BYTES - len(buffers[-1])):
+                    if (byte_count := byte_count + len(content)) > MAXIMUM_DELIVERY_BYTES:
                         limit = f"{MAXIMUM_DELIVERY_BYTES >> 20:,} MiB"
                         message = f"with {path}, the commit's delivery files exceed {limit}"
                         raise ClientError("invalid_request", message)
-                    digests.append(sha256(segment).hexdigest())
-                    segments[digests[-1]] = segment
+                    buffers[-1] += content
+                    if len(buffers[-1]) == MAXIMUM_UPLOAD_BYTES:
+                        buffers.append(bytearray())
         except OSError as error:
             raise ClientError("invalid_request", f"cannot read {path}: {error.strerror}") from error
-        files.append({"name": os.fsencode(path).decode(errors="replace"), "digests": digests})
+        extents.append((offset, byte_count))
+    digests, segments, files = [], {}, []
+    while buffers and (segment := bytes(buffers.pop(0))):
+        digests.append(sha256(segment).hexdigest())
+        segments[digests[-1]] = segment
+    for path, (offset, stop) in zip(paths, extents, strict=True):
+        first_index, start = divmod(offset, MAXIMUM_UPLOAD_BYTES)
+        own_digests = digests[first_index : -(-stop // MAXIMUM_UPLOAD_BYTES)]
+        name = os.fsencode(path).decode(errors="replace")
+        files.append({"name": name, "digests": own_digests, "start": start, "size": stop - offset})
     return files, segments
 
 

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fewround.block_ids import iterate_ids, pack_ids
-from fewround.datasets.globs import iterate_matches, match_globs
+from fewround.datasets.globs import list_path_matches, match_globs
 from fewround.datasets.obstacles import Example, describe_path, report_examples
 from fewround.protocol.block_table import PackedBlocks, get_identity
 from fewround.protocol.commit import Obstacle
@@ -160,9 +160,7 @@ def _find_removed_keys(
     parent: PackedBlocks[HeldBlock], delivery: Delivery
 ) -> tuple[Collection[str], list[str]]:
     """Return the identities that `delivery` removes by id or glob, and its ids that match none."""
-    globs = delivery.remove_globs
-    matches = iterate_matches(parent, globs)  # it also matches locations, which are only advisory
-    keys = {key: None for key, block in matches if match_globs(globs, [block.path])}
+    keys = dict.fromkeys(list_path_matches(parent, delivery.remove_globs))
     unknown_ids, empty_keys = [], dict[str, list[str]]()
     removals = delivery.removals
     for block_id, is_known in zip(removals, parent.entries.mark_keys(removals), strict=True):

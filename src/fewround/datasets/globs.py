@@ -50,8 +50,20 @@ def iterate_matches(
     )
 
 
+def list_path_matches(blocks: PackedBlocks[HeldBlock], globs: Sequence[str]) -> list[str]:
+    """Return the identities of the entries whose path matches, whatever their locations are.
+
+    A delivery names each rewritten file, so globs without a wildcard need no regular expression.
+    """
+    patterns = tuple(filter(_WILDCARD.search, globs))
+    is_match, candidates = _compile_globs(patterns), iterate_matches(blocks, patterns)
+    keys = [key for key, block in candidates if is_match(block.path)]
+    return keys + blocks.entries.list_path_keys(set(globs).difference(patterns))
+
+
 @lru_cache(maxsize=_CACHED_PATTERN_COUNT)
 def _compile_globs(globs: tuple[str, ...]) -> Callable[[str], object]:
     """Return a function whose result is true for a name that matches any of `globs`."""
-    patterns = [*map(translate, globs), *(re.escape(glob) + r"\Z" for glob in globs)]
-    return re.compile("|".join(patterns) or "(?!)").match
+    names, patterns = frozenset(globs), map(translate, filter(_WILDCARD.search, globs))
+    match_pattern = re.compile("|".join(patterns) or "(?!)").match
+    return lambda name: name in names or match_pattern(name)

@@ -33,8 +33,7 @@ _DECIMAL = re.compile(r"-?\d+\.\d+")
 def check_partition_spellings(difference: Difference, schema: Schema) -> list[Obstacle]:
     """Return an obstacle for new directories that may name the value of another directory.
 
-    A Delta table's log states its partition values, so its own directories are not checked. All
-    committed blocks are visited only if a text column has a new directory name.
+    A Delta table's log states its partition values, so its own directories are not checked.
     """
     names = {name for name, item in schema.items() if item.type.kind == "text"}
     globs, entries = difference.request.allow_repeats, difference.blocks.entries
@@ -44,29 +43,25 @@ def check_partition_spellings(difference: Difference, schema: Schema) -> list[Ob
             if block.row_count and not (block.table or match_globs(globs, [block.path])):
                 yield block
 
-    @cache
-    def is_committed(directory: str) -> bool:
-        items = difference.latest.entries.iterate_items(f"{directory}/")
-        return any(f"/{directory}/" in f"/{block.path}" for _, block in items)
-
-    delivered = _list_values(iterate_new_blocks(), names) if names else {}
-    if all(map(is_committed, delivered)):
+    new_directories = {dirname(block.path) for block in iterate_new_blocks()} if names else set()
+    if delivered := _list_values(new_directories, names):
+        for directory in _split_directories(difference.latest.entries.list_directories()):
+            delivered.pop(directory, None)
+    if not delivered:
         return []
     spellings: defaultdict[tuple[str, str], dict[str, str]] = defaultdict(dict)
-    blocks = (block for block in difference.blocks.iterate_blocks() if block.row_count)
 
     def compute_group_key(name: str, value: str) -> tuple[str, str]:
         if schema[name].type.is_declared:
             return name, _BACKUP_SUFFIX.sub("", value)
         return name, _normalize_value(_BACKUP_SUFFIX.sub("", value.strip()))
 
-    for directory, (name, value) in _list_values(blocks, names).items():
+    for directory, (name, value) in _list_values(entries.list_directories(1), names).items():
         spellings[compute_group_key(name, value)][value] = directory
     conflicts = {
         directory: " and ".join(sorted(others.values()))
         for directory, (name, value) in delivered.items()
         if len(others := spellings[compute_group_key(name, value)]) > 1
-        and not is_committed(directory)
     }
     if not conflicts:
         return []
@@ -95,12 +90,15 @@ def create_partition_filter(paths: Iterable[str]) -> Callable[[str], bool]:
     )
 
 
-def _list_values(blocks: Iterable[Block], names: set[str]) -> dict[str, tuple[str, str]]:
-    """Return the column of `names` and the value of each directory name."""
-    paths = {dirname(block.path) for block in blocks}
+def _split_directories(paths: Iterable[str]) -> set[str]:
+    return {directory for path in paths for directory in path.split("/")}
+
+
+def _list_values(paths: Iterable[str], names: set[str]) -> dict[str, tuple[str, str]]:
+    """Return the column of `names` and the value of each directory name in `paths`."""
     return {
         directory: (name, unicodedata.normalize("NFC", value or ""))
-        for directory in {directory for path in paths for directory in path.split("/")}
+        for directory in _split_directories(paths)
         for name, value in parse_partitions(f"{directory}/file")
         if name in names
     }

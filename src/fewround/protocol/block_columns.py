@@ -208,6 +208,22 @@ class BlockColumns(BlockRows):
     def list_paths(self, positions: Positions) -> list[str]:
         return _list_values(self.paths.take(positions))
 
+    def list_path_keys(self, paths: Iterable[str]) -> list[str]:
+        """Return the identities of the blocks that have one of `paths`."""
+        is_listed = pc.is_in(self.paths, pa.array(list(paths), pa.large_string()))
+        return unpack_ids(self.ids[_to_mask(is_listed)])
+
+    def list_directories(self, positions: Positions) -> list[str]:
+        """Return the distinct parent directories of the blocks at `positions`."""
+        counts = np.bincount(self._directories.indices.to_numpy()[positions])
+        return _list_values(self._directories.dictionary.take(np.flatnonzero(counts)))
+
+    @cached_property
+    def _directories(self) -> pa.DictionaryArray:
+        parts = pc.split_pattern(self.paths, "/", max_splits=1, reverse=True)
+        is_nested = pc.equal(pc.list_value_length(parts), 2)
+        return pc.if_else(is_nested, pc.list_element(parts, 0), "").dictionary_encode()
+
     def search_texts(self, texts: Iterable[str], path_prefix: str) -> Positions:
         """Return the blocks with one of `texts` in a detail, or in a path with `path_prefix`."""
         if not (contents := [text.encode() for text in texts]):

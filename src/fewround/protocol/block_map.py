@@ -181,6 +181,25 @@ class BlockMap(Mapping[str, _Block]):
             merged = version.iterate_merged_items(columns.search_texts(texts, path_prefix))
         return self._convert_items(chain(merged, sorted(recent)))
 
+    def list_path_keys(self, paths: Collection[str]) -> list[str]:
+        """Return the identities of the entries that have one of `paths`."""
+        if not paths:
+            return []
+        recent, columns = self._version.recent, self._version.columns
+        merged = filterfalse(recent.__contains__, columns.list_path_keys(paths) if columns else ())
+        return [*merged, *(key for key, block in recent.items() if block and block.path in paths)]
+
+    def list_directories(self, minimum_row_count: int = 0) -> set[str]:
+        """Return the parent directories of the blocks with at least `minimum_row_count` rows."""
+        recent, columns = self._version.recent, self._version.columns
+        blocks = (x for x in recent.values() if x and x.row_count >= minimum_row_count)
+        directories = {block.path.rpartition("/")[0] for block in blocks}
+        if columns is not None:
+            positions = columns.locate_others(recent)
+            is_selected = columns.row_counts[positions] >= minimum_row_count
+            directories.update(columns.list_directories(positions[is_selected]))
+        return directories
+
     def iterate_large_blocks(self, minimum_row_count: int) -> Iterator[_Block]:
         version = self._version
         merged: Iterable[tuple[str, Any]] = ()

@@ -55,6 +55,9 @@ class UploadedFile(Struct, frozen=True, forbid_unknown_fields=True):
 
     name: Annotated[str, Meta(max_length=4096)]  # for error messages
     digests: Annotated[tuple[str, ...], Meta(max_length=4096)]  # the SHA-256 of each segment
+    # Several files can share a segment. The file then has `size` bytes, from byte `start` onwards.
+    start: Annotated[int, Meta(ge=0)] = 0
+    size: Annotated[int, Meta(ge=0)] | None = None
 
 
 class DeliveryRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -3,8 +3,18 @@
 import asyncio
 import hashlib
 import io
-from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterable, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Hashable,
+    Iterable,
+    Iterator,
+    Sequence,
+)
 from contextlib import AsyncExitStack, asynccontextmanager
+from functools import lru_cache
+from itertools import groupby
 from typing import Any, TypeVar
 
 import zstandard
@@ -77,9 +87,7 @@ class Uploads:
         if not (files := request.delivery_files):
             yield request
             return
-        digests = [digest for file in files for digest in file.digests]
-        sizes = map(zstandard.frame_content_size, self._get_segments(digests))
-        if (byte_count := sum(sizes)) > maximum_bytes:
+        if (byte_count := self._count_bytes(files)) > maximum_bytes:
             raise ApiError(
                 "invalid_request",
                 f"The delivery files of this request exceed {maximum_bytes >> 20:,} MiB. "
@@ -96,6 +104,21 @@ class Uploads:
                 raise ApiError("invalid_request", str(error)) from None
             yield whole
 
+    def _count_bytes(self, files: Sequence[UploadedFile]) -> int:
+        """Return the bytes of `files`, or those that are decompressed for them if that is more."""
+        file_bytes, segments = 0, []
+        for file in files:
+            segments += (own_segments := self._get_segments(file.digests))
+            available = sum(map(zstandard.frame_content_size, own_segments)) - file.start
+            if available < (file.size or 0):
+                raise ApiError(
+                    "invalid_request",
+                    f"The `start` and `size` of {file.name} exceed the bytes of its segments.",
+                )
+            file_bytes += available if file.size is None else file.size
+        distinct = (segment for segment, _ in groupby(segments))  # as `_decode_files` caches them
+        return max(file_bytes, sum(map(zstandard.frame_content_size, distinct)))
+
     def _get_segments(self, digests: Iterable[str]) -> list[bytes]:
         segments = []
         for digest in digests:
@@ -110,20 +133,23 @@ class Uploads:
 
 
 class _SegmentStream(io.RawIOBase):
-    """The content of compressed segments. zstandard's own reader never returns from no input."""
+    """The bytes of `file`, given the contents of its segments."""
 
-    def __init__(self, segments: Iterable[bytes]) -> None:
-        self._contents = map(zstandard.decompress, segments)
-        self._current = io.BytesIO()
+    def __init__(self, file: UploadedFile, contents: Iterator[bytes]) -> None:
+        self._contents, self._current = contents, memoryview(b"")
+        self._skipped_count = file.start
+        self._remaining_count = MAXIMUM_DELIVERY_BYTES if file.size is None else file.size
 
     def readable(self) -> bool:
         return True
 
     def readinto(self, buffer: Any, /) -> int:
-        while not (byte_count := self._current.readinto(buffer)):
-            if (content := next(self._contents, None)) is None:
-                break
-            self._current = io.BytesIO(content)
+        while not self._current and (content := next(self._contents, None)) is not None:
+            self._current = memoryview(content)[self._skipped_count :]
+            self._skipped_count = max(self._skipped_count - len(content), 0)
+        byte_count = min(len(buffer), len(self._current), self._remaining_count)
+        buffer[:byte_count], self._current = self._current[:byte_count], self._current[byte_count:]
+        self._remaining_count -= byte_count
         return byte_count
 
 
@@ -138,8 +164,9 @@ def _decode_files(
     files: Sequence[UploadedFile], contents: Sequence[list[bytes]]
 ) -> tuple[Delivery, ...]:
     deliveries, remaining_count = [], MAXIMUM_DELIVERY_CHANGE_COUNT
+    decompress = lru_cache(maxsize=1)(zstandard.decompress)
     for file, segments in zip(files, contents, strict=True):
-        stream = io.BufferedReader(_SegmentStream(segments))
+        stream = io.BufferedReader(_SegmentStream(file, map(decompress, segments)))
         delivery = decode_delivery(stream, file.name, remaining_count)
         remaining_count -= len(delivery.additions) + len(delivery.removals)
         deliveries.append(delivery)

@@ -1,7 +1,7 @@
 """A job that starts on a commit's candidate snapshot, while the workers still hash the delivery.
 
-Its first exchange thus overlaps the commit's, and each new file is decoded once for both. If the
-commit is refused, only the workers' cache entries remain of it.
+Its exchanges thus overlap the commit's exchange, checks and writes, and each new file is decoded
+once for both. If the commit is refused, only the workers' cache entries remain of it.
 """
 
 import asyncio
@@ -11,7 +11,7 @@ from typing import Any, Self
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.results import Result
 
-# The event is set once the snapshot is committed. Until then, the job must not go on or end.
+# The event is set once the snapshot is committed. Until then, the job must not end.
 RunJob = Callable[[Snapshot, asyncio.Event], Coroutine[Any, Any, Result]]
 
 

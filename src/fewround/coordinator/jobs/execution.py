@@ -55,7 +55,7 @@ class Execution:
         is_committed: asyncio.Event | None = None,
         publish_files: Callable[[PublicationRequest], Awaitable[Publication]] | None = None,
     ) -> None:
-        """Until `is_committed` is set, the job runs only its first exchange."""
+        """Until `is_committed` is set, the job runs its exchanges, but does not end."""
         self._is_committed = is_committed
         self._publish_files = publish_files
         self._driver = driver
@@ -151,8 +151,8 @@ class Execution:
             await wait_for_turn()
             step = await self._resume_program(reply)
             del reply
-            if self._is_committed:
-                await self._is_committed.wait()
+        if self._is_committed:
+            await self._is_committed.wait()
 
         if self._log.replayed_count:
             await asyncio.to_thread(self._log.restore_rows, records)

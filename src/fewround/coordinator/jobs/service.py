@@ -133,7 +133,7 @@ class JobService:
     def start_early_job(
         self, submission: AnySubmission, submitter: Submitter, candidate: Snapshot
     ) -> str:
-        """Start the first exchange on a commit's `candidate`, and return the job's id.
+        """Start the exchanges on a commit's `candidate`, and return the job's id.
 
         No client sees the job unless `submit_job` accepts it; otherwise it must be discarded.
         """

@@ -1,6 +1,5 @@
 """The compact form of a result, which is also the form that the store keeps."""
 
-from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -123,14 +122,11 @@ def _list_read_blocks(
         if record.exchange.details.read_row_count != snapshot.row_count
         for key in record.exchange.details.read_blocks or ()
     }
-    blocks = list(sort_blocks(filter(None, map(snapshot.get_block, block_ids))))
-    owners = head.find_owners(blocks)
-    workers = defaultdict(list, {key: [slot[0]] for key, slot in owners.items()})
+    blocks = list(sort_blocks(filter(None, snapshot.table.entries.list_blocks(list(block_ids)))))
+    workers: dict[str, tuple[str, ...]] = {
+        key: (slot[0],) for key, slot in head.find_owners(blocks).items()
+    }
     for (key, _, _), (worker, _) in sorted(head.tails.items()):
-        workers[key].append(worker)
-    return [
-        ManifestBlock(
-            block.id, block.path, block.row_count, tuple(dict.fromkeys(workers[block.id]))
-        )
-        for block in blocks
-    ]
+        if worker not in (known := workers.get(key, ())):
+            workers[key] = *known, worker
+    return [ManifestBlock(x.id, x.path, x.row_count, workers.get(x.id, ())) for x in blocks]
