@@ -7,9 +7,12 @@ measurement prints one line of JSON, in which a share is a percentage of one cor
 import argparse
 import asyncio
 import json
+import random
+import statistics
 import tempfile
 import time
 import tomllib
+from contextlib import suppress
 from datetime import date, timedelta
 from pathlib import Path
 
@@ -26,7 +29,8 @@ from fewround.tls import create_client_context
 
 _RESULT_COUNT = 100
 _FILES_PER_WORKER = 20
-_FORCED_REFRESH_SECONDS, _MAXIMUM_REFRESH_SECONDS = 0.05, 60
+_WINDOW_SECONDS = 0.2
+_MAXIMUM_REFRESH_SECONDS = 60
 
 
 def stall_later_exchanges():
@@ -74,33 +78,48 @@ def get_cpu_seconds(cluster):
     return time.clock_gettime((~cluster.leader.pid << 3) | 2)  # as `clock_getcpuclockid` does
 
 
-async def keep_refreshing(cluster, intervals, fixed_seconds):
-    revision = ""
-    async with create_session(cluster) as session:
+class Viewer:
+    def __init__(self, session):
+        self.session, self.revision, self.refresh_seconds = session, "", 0.0
+
+    async def refresh_overview(self):
+        query = {"known_revision": self.revision}
+        async with self.session.get("/v1/dashboard", params=query) as response:
+            self.revision = (await response.json())["revision"]
+        self.refresh_seconds = float(response.headers["Refresh-Seconds"])
+
+    async def keep_refreshing(self):
         while True:
-            query = {"known_revision": revision}
-            async with session.get("/v1/dashboard", params=query) as response:
-                revision = (await response.json())["revision"]
-            intervals.append(fixed_seconds or float(response.headers["Refresh-Seconds"]))
-            await asyncio.sleep(intervals[-1])
+            await self.refresh_overview()
+            await asyncio.sleep(self.refresh_seconds)
 
 
-async def measure_viewers(cluster, viewer_count, seconds, fixed_seconds=None):
-    """Return the leader's share, the request rate and the last refresh interval."""
-    intervals = [0.0]
-    viewers = [
-        asyncio.create_task(keep_refreshing(cluster, intervals, fixed_seconds))
-        for _ in range(viewer_count)
-    ]
-    await asyncio.sleep(seconds / 4)  # the first requests have all nights, and arrive together
-    start_count, start_seconds = len(intervals), get_cpu_seconds(cluster)
-    await asyncio.sleep(seconds)
-    share = (get_cpu_seconds(cluster) - start_seconds) / seconds
-    rate = (len(intervals) - start_count) / seconds
-    for viewer in viewers:
-        assert viewer.cancel(), viewer.exception()
-    await asyncio.sleep(intervals[-1])  # the leader's backlog of refreshes drains
-    return share, rate, intervals[-1]
+async def measure_interval(session, viewer_count, seconds):
+    """Return the mean refresh interval that the leader has set after `seconds`."""
+    viewers = [Viewer(session) for _ in range(viewer_count)]
+    with suppress(TimeoutError):
+        await asyncio.wait_for(asyncio.gather(*map(Viewer.keep_refreshing, viewers)), seconds)
+    return statistics.fmean(viewer.refresh_seconds for viewer in viewers)
+
+
+async def measure_refresh(cluster, session, pair_count):
+    """Return the leader's CPU seconds for one refresh, and their standard error.
+
+    Its other load drifts by more than 2% within seconds. So each pair compares two adjacent
+    windows, of which a random one has the request.
+    """
+    viewer, differences = Viewer(session), []
+    await viewer.refresh_overview()
+    for _ in range(pair_count):
+        rates = {}
+        for has_request in random.sample([False, True], 2):
+            start_seconds, start_time = get_cpu_seconds(cluster), time.perf_counter()
+            requests = [viewer.refresh_overview()] if has_request else []
+            await asyncio.gather(asyncio.sleep(_WINDOW_SECONDS), *requests)
+            elapsed = time.perf_counter() - start_time
+            rates[has_request] = (get_cpu_seconds(cluster) - start_seconds) / elapsed, elapsed
+        differences.append((rates[True][0] - rates[False][0]) * rates[True][1])
+    return statistics.fmean(differences), statistics.stdev(differences) / pair_count**0.5
 
 
 def print_figures(case, **figures):
@@ -108,69 +127,41 @@ def print_figures(case, **figures):
     print(json.dumps({"case": case, **rounded}), flush=True)
 
 
-async def compare_viewers(cluster, case, arguments):
+async def measure_viewers(cluster, session, case, arguments):
+    intervals = {1: await measure_interval(session, 1, 5)}
+    intervals[20] = await measure_interval(session, 20, _MAXIMUM_REFRESH_SECONDS)
     for _ in range(arguments.repeats):
-        for count in (0, 1, 20):
-            share, rate, interval = await measure_viewers(cluster, count, arguments.seconds)
-            figures = {"requests_per_second": rate, "refresh_seconds": interval}
-            print_figures(case, viewers=count, leader_share=100 * share, **figures)
-
-
-async def measure_refresh(cluster, case, arguments):
-    """The leader's own share varies by more than 1%, so only many requests show the cost of one."""
-    for _ in range(arguments.repeats):
-        base_share, _, _ = await measure_viewers(cluster, 0, arguments.seconds / 2)
-        share, rate, _ = await measure_viewers(
-            cluster, 1, arguments.seconds / 2, _FORCED_REFRESH_SECONDS
-        )
-        print_figures(f"{case} refresh", leader_milliseconds=1000 * (share - base_share) / rate)
-
-
-async def measure_requests(cluster, case, paths):
-    async with create_session(cluster) as session:
-        for path in paths:
-            start_seconds, start_time = get_cpu_seconds(cluster), time.perf_counter()
-            async with session.get(path) as response:
-                kilobytes = len(await response.read()) / 1000
+        seconds, error = await measure_refresh(cluster, session, arguments.pairs)
+        for count, interval in intervals.items():
             print_figures(
-                f"{case} {path}",
-                leader_milliseconds=1000 * (get_cpu_seconds(cluster) - start_seconds),
-                milliseconds=1000 * (time.perf_counter() - start_time),
-                kilobytes=kilobytes,
+                case,
+                viewers=count,
+                refresh_seconds=interval,
+                leader_milliseconds=1000 * seconds,
+                standard_error=1000 * error,
+                leader_share=100 * seconds * count / interval,
             )
 
 
-async def measure_steady_load(cluster, client, arguments):
-    await compare_viewers(cluster, "idle", arguments)
-    await measure_refresh(cluster, "idle", arguments)
-    paths = ["/v1/models/model-00/coefficients"] * 2
-    await measure_requests(
-        cluster, "idle", [*paths, "/v1/models/model-00/results/2030-04-10/report"]
+async def measure_request(cluster, session, path):
+    start_seconds, start_time = get_cpu_seconds(cluster), time.perf_counter()
+    async with session.get(path) as response:
+        await response.read()
+    print_figures(
+        path,
+        leader_milliseconds=1000 * (get_cpu_seconds(cluster) - start_seconds),
+        milliseconds=1000 * (time.perf_counter() - start_time),
     )
-    client.submit_run(DATASET, delivery_name="running")
-    await asyncio.sleep(_MAXIMUM_REFRESH_SECONDS)  # the forced refreshes drain
-    await compare_viewers(cluster, "night", arguments)
-    await measure_refresh(cluster, "night", arguments)
 
 
-async def time_nights(cluster, client, arguments):
-    """Run whole nights, alternately with and without 20 viewers."""
-    for night in range(1 + 2 * arguments.repeats):
-        viewers = [
-            asyncio.create_task(keep_refreshing(cluster, [], None)) for _ in range(night % 2 * 20)
-        ]
-        cluster.dataset.night.value += 1
-        start_seconds, start_time = get_cpu_seconds(cluster), time.perf_counter()
-        await asyncio.to_thread(client.run_models, DATASET, delivery_name=f"night-{night}")
-        print_figures(
-            "whole night" if night else "first night",
-            viewers=len(viewers),
-            seconds=time.perf_counter() - start_time,
-            leader_seconds=get_cpu_seconds(cluster) - start_seconds,
-        )
-        for viewer in viewers:
-            assert viewer.cancel(), viewer.exception()
-        wait_for_idle_coordinators(cluster)
+async def measure_cluster(cluster, client, arguments):
+    async with create_session(cluster) as session:
+        await measure_viewers(cluster, session, "idle", arguments)
+        for path in ("coefficients", "coefficients", "results/2030-04-10/report"):
+            await measure_request(cluster, session, f"/v1/models/model-00/{path}")
+        client.submit_run(DATASET, delivery_name="2030-04-11")
+        await asyncio.sleep(_MAXIMUM_REFRESH_SECONDS)  # the backlog of the last refreshes drains
+        await measure_viewers(cluster, session, "night", arguments)
 
 
 def parse_arguments():
@@ -178,9 +169,8 @@ def parse_arguments():
     parser.add_argument("--workers", type=int, default=1000)
     parser.add_argument("--models", type=int, default=50)
     parser.add_argument("--etcd", action="store_true", help="three coordinators, not one")
-    parser.add_argument("--seconds", type=float, default=20, help="of each measurement")
+    parser.add_argument("--pairs", type=int, default=100, help="of windows, in each repetition")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--whole-nights", action="store_true", help="time nights instead")
     return parser.parse_args()
 
 
@@ -191,14 +181,12 @@ def main():
         tempfile.TemporaryDirectory() as name,
         EmulatedCluster(Path(name), dataset, arguments.etcd) as cluster,
     ):
-        if not arguments.whole_nights:
-            stall_later_exchanges()
+        stall_later_exchanges()
         cluster.start_nodes(2)
         client = Client(cluster.config)
         register_models(cluster, client, arguments.models)
         wait_for_idle_coordinators(cluster)
-        measure = time_nights if arguments.whole_nights else measure_steady_load
-        asyncio.run(measure(cluster, client, arguments))
+        asyncio.run(measure_cluster(cluster, client, arguments))
 
 
 if __name__ == "__main__":
