@@ -156,6 +156,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Format version 2](format-version-2.md) | Current |
 | [Upgrading to format version 3, and damaged input](format-version-3.md) | Current |
 | [The route table, limited tokens and reloads](token-limits.md) | Current |
+| [The dashboard](dashboard.md) | Current |
 | [Named tokens, roles and the audit log](access.md) | Current, except that [The route table, limited tokens and reloads](token-limits.md) replaces the lists of routes and the restart |
 | [Monitoring, and the files that restore a worker](monitoring.md) | Current, except that [Commits of explicit deliveries](explicit-commits.md) replaces the settled blocks that it counts |
 | [Running 800 workers on one machine](local-cluster.md) | Current |
