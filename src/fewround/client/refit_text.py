@@ -6,12 +6,11 @@ from fewround.client.text import escape_text, format_columns, format_count
 from fewround.protocol.limits import (
     LIMIT_TITLES,
     describe_causes,
-    describe_removal,
-    describe_rescaled_columns,
     format_bound,
     format_total,
     format_value,
     list_broken_limits,
+    list_findings,
     list_limits,
 )
 from fewround.protocol.results import (
@@ -62,7 +61,7 @@ def format_changes(entry: RefitEntry | None, changes: RefitChanges) -> str:
                 (changes.new_blocks and changes.new_blocks.deliveries) or {}
             ).items()
         ),
-        *_list_findings(changes),
+        *map(escape_text, list_findings(changes)),
         *map(_format_limit, list_limits(changes)),
         *(
             escape_text(f"{item.factor}: {_LEVEL_SENTENCES[item.change].format(item.level)}")
@@ -112,20 +111,13 @@ def describe_broken_limits(job_id: str, changes: RefitChanges | None) -> str | N
             lines.append(f"    {_UNDEFINED_CHANGE}")
         if causes := describe_causes(limit):
             lines.append(f"    {'Terms' if limit.terms else 'Files'}: {escape_text(causes)}")
-    lines += _list_findings(changes)
+    lines += map(escape_text, list_findings(changes))
     lines.append(
-        "Correct the delivery, commit it, and start from the same previous fit again."
+        f"Correct {'the model, or correct ' if changes.changed_options else ''}the delivery,"
+        " commit it, and start from the same previous fit again."
         " If the change is real, use the saved result."
     )
     return "\n".join(lines)
-
-
-def _list_findings(changes: RefitChanges) -> list[str]:
-    sentences = (
-        describe_rescaled_columns(changes.new_blocks),
-        describe_removal(changes.removed_blocks),
-    )
-    return [escape_text(sentence) for sentence in sentences if sentence]
 
 
 def _format_limit(limit: Limit) -> str:

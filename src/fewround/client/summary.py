@@ -2,7 +2,6 @@
 
 from fewround.client.refit_text import format_changes, format_reads
 from fewround.client.text import escape_text, format_columns, format_count, format_submitter
-from fewround.protocol.design_notes import describe_design
 from fewround.protocol.limits import describe_held_deliveries
 from fewround.protocol.results import (
     CrossValidation,
@@ -36,7 +35,7 @@ def format_fit(fit: FitResult) -> str:
         format_columns(tabulate_coefficients(fit.coefficients[: fit.dense_coefficient_count])),
         format_wide_factors(fit.wide) if fit.wide else "",
         format_merged_levels(fit.merged_levels),
-        "\n".join(map(escape_text, describe_design(fit.design))),
+        "\n".join(map(escape_text, fit.list_design_notes())),
         format_penalty(fit, fit.penalty) if fit.penalty else "",
         format_statistics(fit),
         format_validation(fit),

@@ -29,10 +29,11 @@ class TableSummary(NamedTuple):
     columns: dict[str, ColumnSummary]  # without the keys
 
 
-def read_pairs(digest: str, name: str) -> tuple[list[Any], list[Any]]:
+def read_pairs(digest: str, name: str | None) -> tuple[list[Any], list[Any]]:
     """Return the keys and the column `name` of a table that `summarize_table` has accepted."""
     columns = _decode_columns(unpack_attachment(digest))
-    return _read_labels(next(iter(columns.values()))), _read_labels(columns[name])
+    keys = _read_labels(next(iter(columns.values())))
+    return keys, [] if name is None else _read_labels(columns[name])
 
 
 @functools.lru_cache(maxsize=256)
@@ -76,7 +77,8 @@ def _check_keys(name: str, keys: list[Any]) -> None:
         repeated = [repr(key) for key, count in Counter(keys).items() if count > 1]
         raise ValueError(
             f"its first column, {name!r}, repeats the key {abbreviate_names(repeated)}. Keep one"
-            " row for each key"
+            " row for each key or, if the keys are in another column, name it with the table's"
+            " option `key`"
         )
 
 

@@ -33,15 +33,16 @@ from fewround.expressions.operands import (
     require_exact_values,
     store_booleans,
 )
-from fewround.expressions.times import convert_to_local_times
+from fewround.expressions.times import convert_to_local_times, parse_time
 from fewround.limits import MAXIMUM_KEY_COUNT
 from fewround.lru import LruCache
 from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column, ColumnKind
 
 LOOKUP_OPERATORS = ("lookup", "table_lookup")
+KEY_STATES = ("listed", "unlisted", "null")  # see `create_key_test`
 
-_INTEGER = re.compile(r"([-+]?[0-9]{1,19})(\.0*)?")
+_INTEGER = re.compile(r"([-+]?[0-9]{1,20})(\.0*)?")
 _FRACTION = re.compile(r"[-+]?[0-9]*\.[0-9]+")
 _GROUPED_INTEGER = re.compile("[1-9][0-9]{0,2}(?:[.,' \xa0\u202f][0-9]{3})+")
 _FORMATTED_INTEGER = re.compile(f"([0-9]+)[.,]0{{1,2}}|{_GROUPED_INTEGER.pattern}")
@@ -118,13 +119,21 @@ class _Index:
 _INDICES = LruCache[object, _Index](3 * MAXIMUM_KEY_COUNT, lambda index: index.key_count + 1000)
 
 
+def create_key_test(node: Expression) -> Expression:
+    """Return a `table_lookup` without a column, which gives one of the first two `KEY_STATES`."""
+    _, name, _, digest = node.constants
+    return Expression(node.operator, node.arguments, (KEY_STATES[1], name, None, digest))
+
+
 def list_lookup_pairs(
     node: Expression, has_numeric_keys: bool | None = None
 ) -> tuple[list[Any], list[Any]]:
     """Return the keys and their values. `has_numeric_keys` gives a table's keys a type."""
     if node.operator == "lookup":
         return list(node.constants[1::2]), list(node.constants[2::2])
-    keys, values = read_pairs(str(node.constants[3]), str(node.constants[2]))
+    _, _, name, digest = node.constants
+    keys, values = read_pairs(str(digest), name if name is None else str(name))
+    values = values or [KEY_STATES[0]] * len(keys)
     if has_numeric_keys is None or isinstance(keys[0], str) != has_numeric_keys:
         return keys, values
     converted = list(map(_parse_number if has_numeric_keys else _format_integer, keys))
@@ -160,6 +169,16 @@ def _check_distinct_keys(node: Expression, keys: list[Any], converted: list[Any]
         raise EvaluationError(problem, node)
 
 
+def _convert_time_keys(node: Expression, column: Column, keys: list[str]) -> list[Label]:
+    if invalid := next((key for key in keys if parse_time(key) is None), None):
+        problem = (
+            f"each row has a date, unlike the key {invalid!r} of the table {node.constants[1]};"
+            " write its keys as 2024-12-31"
+        )
+        raise EvaluationError(problem, node)
+    return convert_keys(node, column, keys)
+
+
 def _get_index(node: Expression, column: Column) -> _Index:
     is_numeric, is_time = column.kind in NUMERIC_KINDS, column.kind in TIME_KINDS
     cache_key = node, is_numeric, is_time, column.time_zone
@@ -168,7 +187,7 @@ def _get_index(node: Expression, column: Column) -> _Index:
         if node.operator == "lookup":
             keys, values = convert_keys(node, column, keys), list(map(float, values))
         elif is_time:
-            texts, keys = keys, convert_keys(node, column, keys)
+            texts, keys = keys, _convert_time_keys(node, column, keys)
             _check_distinct_keys(node, texts, keys)
         _INDICES.put_value(cache_key, index := _Index(keys, values, node.constants[0]))
     return index

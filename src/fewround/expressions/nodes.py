@@ -7,6 +7,8 @@ from msgspec import Struct
 
 from fewround.protocol.aggregate import Label
 
+ATTACHMENT_OPERATORS = ("table_lookup", "predict")
+
 
 class Expression(Struct, frozen=True, omit_defaults=True, cache_hash=True):
     """An operator of `operators.py` with its row-wise arguments and its fixed settings."""
@@ -77,7 +79,7 @@ def iterate_nodes(expressions: Iterable[Expression]) -> Iterator[Expression]:
 
 def reads_attachment(expression: Expression) -> bool:
     """Return whether a value comes from a table or a model, whose steps its constants lack."""
-    return any(node.operator in ("table_lookup", "predict") for node in iterate_nodes([expression]))
+    return any(node.operator in ATTACHMENT_OPERATORS for node in iterate_nodes([expression]))
 
 
 def find_columns_by_reading(expressions: Iterable[Expression]) -> tuple[set[str], set[str]]:

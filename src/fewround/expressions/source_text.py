@@ -12,7 +12,7 @@ def find_source_text(text: str, expression: Expression) -> str | None:
     """Return the name of a column, or else the part of `text` that denotes `expression`."""
     if expression.operator == "column":
         return str(expression.constants[0])
-    expression = _remove_bindings(expression)
+    expression = remove_bindings(expression)
     try:
         root = parse_syntax(text)
     except UnsupportedSyntaxError:  # `text` has the bare name of a column, such as `log rate`
@@ -24,9 +24,9 @@ def find_source_text(text: str, expression: Expression) -> str | None:
     return None
 
 
-def _remove_bindings(node: Expression) -> Expression:
+def remove_bindings(node: Expression) -> Expression:
     """Return `node` as it is parsed, without what `bind_references` adds."""
     if node.operator == "predict":
         return Expression(node.operator, (), node.constants[:2])
     constants = node.constants[:3] if node.operator == "table_lookup" else node.constants
-    return Expression(node.operator, tuple(map(_remove_bindings, node.arguments)), constants)
+    return Expression(node.operator, tuple(map(remove_bindings, node.arguments)), constants)

@@ -105,7 +105,7 @@ def _shift_times(
 def _parse_text(expression: Expression, column: Column, time_zone: str | None) -> Column:
     """Without `time_zone`, rows keep the local time that they show, and a constant becomes UTC."""
     entries = get_entries(column)
-    parsed = [_parse_time(str(text)) for text in entries.flat]
+    parsed = [parse_time(str(text)) for text in entries.flat]
     local_times = np.array([time and time.replace(tzinfo=None) for time in parsed], "M8[us]")
     if row_count := count_rows(column, np.isnat(local_times).reshape(entries.shape)):
         problem = "text is used as a date but does not have the form '2024-12-31'"
@@ -119,7 +119,7 @@ def _parse_text(expression: Expression, column: Column, time_zone: str | None) -
     return replace(result, time_zone=time_zone)
 
 
-def _parse_time(text: str) -> datetime | None:
+def parse_time(text: str) -> datetime | None:
     try:
         return datetime.fromisoformat(_SPACED_OFFSET.sub(lambda x: x[1] + (x[2] or "Z"), text))
     except ValueError:

@@ -229,6 +229,7 @@ def describe_fit(
         )
         or None,
         merged_levels=bound.merged_levels,
+        lookup_defaults=bound.lookup_defaults,
         design=msgspec.to_builtins(objective.design),
         manifest=create_manifest(
             FitManifest,

@@ -135,6 +135,18 @@ def describe_causes(limit: Limit) -> str:
     return abbreviate_names(files + means + terms)
 
 
+def list_findings(changes: RefitChanges) -> list[str]:
+    """Return a sentence for each change that may explain a broken limit."""
+    options, blocks = ", ".join(changes.changed_options or ()), changes.new_blocks
+    parts = [blocks, *(blocks.deliveries or {}).values()] if blocks else []
+    sentences = (
+        options and f"The model differs from that of the previous fit in: {options}.",
+        *map(describe_rescaled_columns, parts),
+        describe_removal(changes.removed_blocks),
+    )
+    return list(filter(None, dict.fromkeys(sentences)))
+
+
 def describe_rescaled_columns(blocks: NewBlocks | None) -> str:
     """Return a sentence that names the columns in another unit, or an empty string."""
     names = ", ".join(blocks.rescaled_columns if blocks else ())

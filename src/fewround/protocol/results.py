@@ -267,6 +267,22 @@ class MergedLevel(Record, kw_only=True):
         return "(unlisted)" if self.level is None else str(self.level)
 
 
+class LookupDefault(Record):
+    """The rows of a table's `lookup()` that has a default, apart from those with a null key."""
+
+    table: str
+    key: str  # the columns from which the key is computed
+    default_row_count: Count
+    matched_row_count: Count
+
+    def describe_counts(self) -> str:
+        total = self.default_row_count + self.matched_row_count
+        return (
+            f"The table {self.table} lacks the {self.key} of {self.default_row_count:,} of"
+            f" {total:,} rows, which take the default."
+        )
+
+
 class Shift(Record, kw_only=True):
     name: str
     previous: float  # against the references of the refit
@@ -376,6 +392,7 @@ class RefitChanges(Record, kw_only=True):
     recent_deliveries: list[DeliveryStatistics] = []
     previous_job_id: str | None = None  # of a fit with `previous`; a refit has `manifest.refit`
     removed_blocks: RemovedBlocks | None = None
+    changed_options: list[str] | None = None  # of the model, such as "table zones"
 
 
 class ShapeEstimate(Record, kw_only=True):
@@ -538,6 +555,7 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
     cross_validation: CrossValidation | None = None
     sparse_periods: list[SparsePeriod] | None = None  # any other default would change checksums
     wide: WideSummary | None = None
+    lookup_defaults: list[LookupDefault] | None = None
 
     @cached_property
     def binding_requests(self) -> list[Any]:
@@ -553,6 +571,10 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
     def dense_coefficient_count(self) -> int:
         """The number of the first coefficients, which `covariance` and the rounds cover."""
         return self.wide.dense_coefficient_count if self.wide else len(self.coefficients)
+
+    def list_design_notes(self) -> list[str]:
+        defaults = (entry.describe_counts() for entry in self.lookup_defaults or ())
+        return [*describe_design(self.design), *defaults]
 
     def _has_valid_errors(self) -> bool:
         """A penalty can remove every error, and a sandwich some, each with its covariances."""

@@ -14,6 +14,7 @@ Graph = Annotated[  # pairs of adjacent labels
 Table = dict[str, list[str | int | float | bool | None]]  # by column; the first has the keys
 # In a result, each of their values is the digest of one of the model's `attachments`.
 ATTACHED_OPTIONS = ("graphs", "tables", "models")
+_UNLISTED_OPTIONS = (*ATTACHED_OPTIONS, "attachments")
 
 
 class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -83,18 +84,31 @@ class ModelSpecification(Struct, frozen=True, kw_only=True, forbid_unknown_field
         """Return the description of each, by a text such as "table zones"."""
         descriptions = {item.digest: item.description for item in self.attachments or ()}
         return {
-            f"{option.removesuffix('s')} {name}": (
-                descriptions.get(item, "") if isinstance(item, str) else f"{len(item):,} pairs"
-            )
-            for option in ATTACHED_OPTIONS
-            for name, item in (getattr(self, option) or {}).items()
+            name: descriptions.get(item, "") if isinstance(item, str) else f"{len(item):,} pairs"
+            for name, item in self._name_attached_items().items()
         }
 
     def list_settings(self) -> dict[str, Any]:
         """Return the options for display, with a description instead of each attachment."""
-        omitted: dict[str, Any] = dict.fromkeys((*ATTACHED_OPTIONS, "attachments"))
+        omitted: dict[str, Any] = dict.fromkeys(_UNLISTED_OPTIONS)
         settings: dict[str, Any] = to_builtins(structs.replace(self, **omitted))
         return settings | self.describe_attachments()
+
+    def list_changed_options(self, earlier: "ModelSpecification") -> list[str]:
+        """Return the names that `list_settings` has. Both models must have digests."""
+        first, second = (
+            {key: x for key, x in structs.asdict(model).items() if key not in _UNLISTED_OPTIONS}
+            | model._name_attached_items()
+            for model in (earlier, self)
+        )
+        return [key for key in first | second if first.get(key) != second.get(key)]
+
+    def _name_attached_items(self) -> dict[str, Any]:
+        return {
+            f"{option.removesuffix('s')} {name}": item
+            for option in ATTACHED_OPTIONS
+            for name, item in (getattr(self, option) or {}).items()
+        }
 
     def remove_attachments(self) -> "ModelSpecification":
         return structs.replace(self, attachments=None) if self.attachments else self

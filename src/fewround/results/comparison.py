@@ -23,6 +23,7 @@ from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, list_columns
 from fewround.model.average_levels import AVERAGE_LEVEL, has_average_level
 from fewround.model.design.design import Design, Factor, Term, Variable, restore_cells
+from fewround.model.design.rebinding import rebind_attachments
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import Label
 from fewround.protocol.commit import Change
@@ -175,12 +176,11 @@ def _list_reference(factor: _CommonFactor, sign: int) -> list[tuple[Label, int]]
 def compare_fits(first: FitResult, second: FitResult) -> FitComparison:
     """Return the changes from `first` to `second`, with shifts in standard errors of `first`."""
     old_design, new_design = (restore_cells(load_model(fit)[0]) for fit in (first, second))
-    old_merged, new_merged = (
-        merge_factors(design, only_shrunk=True) for design in (old_design, new_design)
-    )
+    rebound = rebind_attachments(old_design, new_design)
+    old_merged, new_merged = (merge_factors(x, only_shrunk=True) for x in (rebound, new_design))
     before = _IndexedFit(first, _number_repeated_factors(old_merged, new_merged))
     numbered = _number_repeated_factors(new_merged, old_merged)
-    after = _IndexedFit(second, _match_levels(numbered, before.design), old_design)
+    after = _IndexedFit(second, _match_levels(numbered, before.design), rebound)
     factors, references = _find_common_factors(before, after)
     names: dict[_Contrast, str] = {}
     for contrast, name in itertools.chain(*(s.list_contrasts(factors) for s in (before, after))):

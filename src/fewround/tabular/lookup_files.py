@@ -24,6 +24,9 @@ from fewround.tabular.table_files import (
 Columns = dict[str, list[Any]]
 
 _SHORT_INTEGER = r"0|-?[1-9]\d{0,17}"
+_SCIENTIFIC = r"\d([.,]\d+)?E[-+]\d{2,3}"
+_MONTH = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"
+_SHORT_DATE = rf"\d\d?-{_MONTH}|{_MONTH}-\d\d"
 _OPTION = re.compile(r"--(encoding|delimiter|decimal|skip-lines|text|number|keep-label)\b")
 
 
@@ -73,8 +76,10 @@ def _read_file(name: str, source: TableFile) -> Columns:
         with refuse_unreadable_file(path):
             if path.stat().st_size > MAXIMUM_TABLE_FILE_BYTES:
                 raise ValueError(f"it exceeds {MAXIMUM_TABLE_FILE_BYTES >> 20} MiB.")
-            table = _read_parquet(path) if is_parquet_file(path) else _read_csv(path, source)
-            return _list_columns(table, source.key)
+            if not is_parquet_file(path):
+                return _list_columns(_read_csv(path, source), source.key)
+            table, index_names = _read_parquet(path)
+            return _list_columns(table, source.key or next(iter(index_names), None))
     except RefusalError as error:
         message, count = _OPTION.subn(lambda found: found[1].replace("-", "_"), str(error))
         example = (
@@ -105,15 +110,16 @@ def _find_key_name(names: list[str], key_name: str | None) -> str:
     return names[0] if key_name is None else key_name
 
 
-def _read_parquet(path: Path) -> pa.Table:
-    """At most two batches are needed to tell whether it has too many rows."""
+def _read_parquet(path: Path) -> tuple[pa.Table, list[str]]:
+    """Return the rows, of at most two batches, and the names of the index that pandas wrote."""
+    from fewround.blocks.metadata.writer_metadata import list_index_names
     from fewround.tabular.parquet_tables import add_range_indexes, iterate_parquet_tables
 
     tables = add_range_indexes(iterate_parquet_tables(path, MAXIMUM_KEY_COUNT + 1), path)
     table = next(tables)
     while table.num_rows <= MAXIMUM_KEY_COUNT and (part := next(tables, None)) is not None:
         table = pa.concat_tables([table, part])
-    return table
+    return table, list_index_names(table.schema)
 
 
 def _read_csv(path: Path, source: TableFile) -> pa.Table:
@@ -136,7 +142,20 @@ def _read_csv(path: Path, source: TableFile) -> pa.Table:
     key_name = _find_key_name([cells.name for cells in file.columns], source.key)
     if key_name not in numbers:
         csv_format = msgspec.structs.replace(csv_format, text_columns=[*texts, key_name])
-    return convert_columns(file, csv_format)[0]
+    table = convert_columns(file, csv_format)[0]
+    if key_name not in (*numbers, *texts):
+        _check_keys_are_unconverted(key_name, table[key_name])
+    return table
+
+
+def _check_keys_are_unconverted(name: str, keys: pa.ChunkedArray) -> None:
+    """A spreadsheet turns the code 1E5 into 1.00E+05, and 1-2 into 2-Jan."""
+    converted = keys.filter(pc.match_substring_regex(keys, f"^(?:{_SCIENTIFIC}|{_SHORT_DATE})$"))
+    if len(converted) and not has_only_matches(keys, _SHORT_DATE):
+        raise ValueError(
+            f"a spreadsheet has probably made the key {converted[0].as_py()!r} from a code. Restore"
+            f" the codes of {name!r} or, if the rows have this text too, pass --text {name!r}."
+        )
 
 
 def _convert_column(name: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
@@ -154,6 +173,9 @@ def _convert_column(name: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
         )
     if pa.types.is_integer(kind) or pa.types.is_boolean(kind) or pa.types.is_null(kind):
         return column
+    if pa.types.is_timestamp(kind) and kind.tz is None:  # pandas has no type for dates
+        dates = column.cast(pa.date32())
+        column = dates if dates.cast(kind).equals(column) else column
     if pa.types.is_nested(kind):
         raise ValueError(f"its column {name!r} has the type {kind}. Remove that column.")
     return column.cast(pa.string())

@@ -1,6 +1,7 @@
 """Tables and components on a real cluster: commands, HTTP, nights, restarts and a new leader."""
 
 import io
+from functools import partial
 from urllib.request import Request, urlopen
 
 import numpy as np
@@ -37,7 +38,7 @@ zones = "zones.csv"
 def directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("attachments")
     for index, worker in enumerate(("north", "south")):
-        for dataset in ("policies", "nights"):
+        for dataset in ("policies", "nights", "held"):
             (path := directory / "data" / worker / dataset).mkdir(parents=True)
             NIGHTS[0][index::2].to_parquet(path / f"{index}.parquet")
     ZONES.to_csv(directory / "zones.csv", index=False)
@@ -133,6 +134,60 @@ def test_registered_models_are_refitted_after_restarts(cluster, fit_path, direct
         ]
         == 2
     )
+
+
+def get_previous_estimates(fit):
+    return {shift.name: shift.previous for shift in fit.result.changes.shifts}
+
+
+@pytest.mark.parametrize(
+    "formula", [ZONED_FORMULA, "claims ~ zone * cover + lookup(postcode, zones.loading)"]
+)
+def test_coefficients_correspond_after_a_change_of_the_table(cluster, formula):
+    fit_zones = partial(cluster.client.fit, "policies", formula, terms=ZONE_TERMS)
+    first = fit_zones(tables={"zones": ZONES})
+    other = ZONES.assign(zone=ZONES.zone.mask(ZONES.index < 300, "D"))
+    second = fit_zones(tables={"zones": other}, previous=first)
+    assert get_previous_estimates(second) == pytest.approx(first.params.to_dict())
+    assert "The model differs from that of the previous fit in: table zones." in second.summary()
+    changes = first.compare(second)["coefficients"]
+    differences = {change["name"]: change["difference"] for change in changes}
+    assert differences == pytest.approx((second.params - first.params).to_dict())
+
+
+def test_coefficients_correspond_after_a_change_of_a_component(cluster, fit_path):
+    fit_prediction = partial(cluster.client.fit, "policies", "claims ~ log(predict(m))")
+    first = fit_prediction(models={"m": fit_path})
+    other = cluster.client.fit("policies", "claims ~ age", exposure="years")
+    second = fit_prediction(models={"m": other}, previous=first)
+    assert get_previous_estimates(second) == pytest.approx(first.params.to_dict())
+    assert second.result.changes.changed_options == ["model m"]
+
+
+def test_redefined_term_has_no_previous_coefficient(cluster):
+    fit_terms = partial(cluster.client.fit, "policies", "claims ~ band + x + cover")
+    terms = {"band": "cut(age, [0, 40, 99], labels=['a', 'b'])", "x": "log(age)"}
+    first = fit_terms(terms=terms)
+    terms = {"band": terms["band"].replace("40", "45"), "x": "sqrt(age)"}
+    second = fit_terms(terms=terms, previous=first)
+    assert get_previous_estimates(second).keys() == {"Intercept", "cover[T.full]"}
+    assert second.result.changes.changed_options == ["terms"]
+
+
+def test_night_that_a_changed_table_holds_names_the_table(cluster, directory, tmp_path):
+    terms = {"zone": "lookup(postcode, zones.zone, default='A')"}
+    cluster.client.create_model(
+        "held", "held", "claims ~ zone", terms=terms, tables={"zones": ZONES[100:]}
+    )
+    run_words = "run", "held", "--snapshot", "latest", "--output-dir", tmp_path
+    cluster.run_command(*run_words)
+    NIGHTS[1].to_parquet(directory / "data" / "north" / "held" / "later.parquet")
+    cluster.client.commit_dataset("held")
+    cluster.client.update_model("held", tables={"zones": ZONES.assign(zone=np.roll(ZONES.zone, 1))})
+    outcome = cluster.run_command(*run_words, exit_code=3)
+    text = outcome.stdout + outcome.stderr
+    assert "previous fit in: table zones." in text
+    assert "undo it with `fewround model update`" in text
 
 
 def test_job_resumes_under_a_new_leader(cluster):

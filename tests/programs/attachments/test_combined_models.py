@@ -70,6 +70,23 @@ def test_prediction_is_an_offset(fits, options):
     np.testing.assert_allclose(fit.predict(POLICIES), pooled.mu, rtol=1e-3)
 
 
+@pytest.mark.parametrize(
+    "offset",
+    [
+        "log(predict(frequency) / predict(flat))",
+        "log(predict(frequency)) - log(predict(flat))",
+        "log(clip(predict(frequency) / predict(flat), 0.01, 100))",
+        "log(predict(frequency) / years)",
+    ],
+)
+def test_offset_in_which_the_exposure_cancels_is_accepted(fits, offset):
+    models = fits | {"flat": fewround.fit(POLICIES, "claims ~ 1", exposure="years")}
+    fit = fewround.fit(POLICIES, "claims ~ cover", models=models, offset=offset, exposure="years")
+    log_means = np.log(fits["frequency"].predict(POLICIES))
+    pooled = smf.glm("claims ~ cover", POLICIES, family=POISSON, offset=log_means).fit()
+    np.testing.assert_allclose(fit.predict(POLICIES), pooled.mu, rtol=1e-3)
+
+
 def test_prediction_is_a_number_a_band_and_a_condition(fits):
     formula = "claims ~ cut(predict(severity), [0, 800, inf]) + log(predict(frequency))"
     fit = fewround.fit(POLICIES, formula, where="predict(frequency) > 0.1", models=fits)
@@ -136,7 +153,8 @@ def test_wide_fit_with_a_graph_is_a_component_and_a_frequency():
     assert_same_estimates(outer, smf.glm("claims ~ age", rows, family=POISSON, offset=offset).fit())
     assert len(outer.result.model.attachments) == 1
     severity = fewround.fit(rows, "age ~ fuel", family="gamma")
-    for first, second in ((inner, severity), (outer, inner)):
+    frequency = fewround.fit(rows, "claims ~ age", exposure="exposure")
+    for first, second in ((inner, severity), (frequency, inner)):
         assert first.get_rating_tables(severity=second).table.value_counts().iloc[0] == 46**2
 
 
@@ -157,6 +175,11 @@ def test_fit_of_an_earlier_release_is_a_component(release):
     ("formula", "options", "message"),
     [
         ("claims ~ offset(log(predict(frequency)))", {"exposure": "years"}, "a second time"),
+        (
+            "claims ~ offset(log(predict(frequency) ** 2 / predict(frequency)))",
+            {"exposure": "years"},
+            "a second time",
+        ),
         ("I(predict(frequency) * predict(total)) ~ 1", {}, r"write predict\(total, exposure=1\)"),
         ("claims ~ predict(frequence)", {}, "no model 'frequence'. Did you mean 'frequency'"),
         ("claims ~ predict(frequency, exposure=years)", {}, "exposure can only be 1"),

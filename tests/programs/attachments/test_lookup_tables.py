@@ -57,7 +57,9 @@ def test_every_source_gives_the_same_fit(tmp_path, rows):
     ZONES.to_csv(tmp_path / "german.csv.gz", index=False, sep=";", decimal=",")
     ZONES.to_csv(tmp_path / "indexed.csv")
     ZONES.astype({"zone": "category", "loading": "float32"}).to_parquet(tmp_path / "z.parquet")
-    sources = [tmp_path / name for name in ("plain.csv", "german.csv.gz", "z.parquet")]
+    ZONES.set_index("postcode").to_parquet(tmp_path / "index.parquet")
+    ZONES.sample(frac=1, random_state=0).to_parquet(tmp_path / "unnamed.parquet")
+    sources = [tmp_path / "plain.csv", tmp_path / "german.csv.gz", *tmp_path.glob("*.parquet")]
     sources += [{"file": tmp_path / "indexed.csv", "key": "postcode"}]
     sources += [ZONES.set_index("postcode"), ZONES.to_dict("list")]
     for source in sources:
@@ -77,6 +79,10 @@ def test_dates_and_expressions_are_keys():
     by_postcode = dict(zip(ZONES.postcode, days, strict=True))
     rows = POLICIES.assign(postcode=POLICIES.postcode.map(by_postcode))
     assert_same_estimates(fit_zones(ZONES.assign(postcode=days), rows), POOLED)
+    timestamps = ZONES.assign(postcode=pd.to_datetime(days))
+    assert_same_estimates(fit_zones(timestamps, rows.astype({"postcode": str})), POOLED)
+    with pytest.raises(RefusalError, match="unlike the key '01/01/2024' of the table zones"):
+        fit_zones(ZONES.assign(postcode=[f"{day:%d/%m/%Y}" for day in days]), rows)
     zones = ZONES.assign(postcode=ZONES.postcode.astype(int) // 7).rename(columns={"zone": "a b"})
     formula = "claims ~ lookup(postcode // 7, zones.`a b`) + age"
     formula += " + offset(log(lookup(postcode // 7, zones.loading)))"
@@ -93,7 +99,50 @@ def test_unlisted_key_is_refused_by_name_or_gets_the_default(rows):
     completed = ZONES.copy()
     completed.loc[ZONES.postcode == "00014", ["zone", "loading"]] = "D", 2
     pooled = fit_pooled_zones(POLICIES, completed)[0]
-    assert_same_estimates(fit_zones(zones, rows, formula, terms=None), pooled)
+    assert_same_estimates(fit := fit_zones(zones, rows, formula, terms=None), pooled)
+    count = (POLICIES.postcode == "00014").sum()
+    sentence = f"The table zones lacks the postcode of {count} of 6,000 rows, which take"
+    assert fit.summary().count(sentence) == 1 and sentence in fit.render_report()
+
+
+@pytest.mark.parametrize(
+    ("formula", "where"),
+    [
+        ("claims ~ lookup(postcode, zones.zone, default='A')", None),
+        ("claims ~ offset(log(lookup(postcode, zones.loading, default=1)))", None),
+        ("claims ~ age", "lookup(postcode, zones.loading, default=1) == 1"),
+    ],
+)
+def test_default_does_not_hide_a_table_that_matches_no_row(formula, where):
+    zones = ZONES.assign(postcode="x" + ZONES.postcode)
+    with pytest.raises(RefusalError, match=r"matches no row, so all 6,000 .* with 'x00000'"):
+        fit_zones(zones, POLICIES, formula, terms=None, where=where)
+
+
+def test_condition_may_select_only_the_rows_that_take_the_default():
+    zones, where = ZONES[:100], "lookup(postcode, zones.loading, default=0) == 0"
+    rows = POLICIES.assign(postcode=POLICIES.postcode.mask(POLICIES.age == 30))
+    fit = fit_zones(zones, rows, "claims ~ age", terms=None, where=f"age != 30 and {where}")
+    (entry,) = fit.result.lookup_defaults
+    assert entry.matched_row_count == rows.postcode.isin(zones.postcode).sum()
+    assert entry.default_row_count == fit.result.row_count
+
+
+def test_keys_beyond_63_bits_match_unsigned_rows(tmp_path):
+    rows = NUMBERED.assign(postcode=2**64 - 1 - NUMBERED.postcode.astype("uint64"))
+    zones = ZONES.assign(postcode=[str(2**64 - 1 - int(key)) for key in ZONES.postcode])
+    assert_same_estimates(fit_zones(zones, rows), POOLED)
+
+
+@pytest.mark.parametrize("key", ["1.00E+05", "1,23457E+14", "2-Jan"])
+def test_key_that_a_spreadsheet_converted_is_refused_unless_it_is_stated_as_text(tmp_path, key):
+    path = write_file(tmp_path / "zones.csv", f"k;z\n{key};2\nA5;3\n")
+    rows = POLICIES.assign(k=np.where(POLICIES.age > 40, key, "A5"))
+    formula = "claims ~ lookup(k, zones.z, default=1)"
+    with pytest.raises(RefusalError, match="a spreadsheet has probably made the key"):
+        fit_zones(path, rows, formula, terms=None)
+    fit = fit_zones({"file": path, "text": "k"}, rows, formula, terms=None)
+    assert fit.result.lookup_defaults[0].default_row_count == 0
 
 
 def test_excluded_and_null_keys_need_no_row():

@@ -66,14 +66,22 @@ def read_pandas_columns(metadata: pq.FileMetaData | pa.Schema) -> dict[str, Pand
 
 def read_range_indexes(metadata: pq.FileMetaData | pa.Schema) -> dict[str, range]:
     """Return each named `RangeIndex`, which no column stores, or raise `ValueError`."""
-    items = msgspec.convert(
-        _read_pandas_metadata(metadata).index_columns or [], list[str | _PandasIndex]
-    )
     return {
         str(x.name): range(x.start, x.stop, x.step)
-        for x in items
+        for x in _read_indexes(metadata)
         if isinstance(x, _PandasIndex) and x.name is not None and x.step
     }
+
+
+def list_index_names(metadata: pq.FileMetaData | pa.Schema) -> list[str]:
+    """Return the name of each named level of the index, or raise `ValueError`."""
+    names = (x if isinstance(x, str) else x.name for x in _read_indexes(metadata))
+    return [str(x) for x in names if x is not None and not str(x).startswith("__index_level_")]
+
+
+def _read_indexes(metadata: pq.FileMetaData | pa.Schema) -> list[str | _PandasIndex]:
+    items = _read_pandas_metadata(metadata).index_columns or []
+    return msgspec.convert(items, list[str | _PandasIndex])
 
 
 def _read_pandas_metadata(metadata: pq.FileMetaData | pa.Schema) -> _PandasMetadata:

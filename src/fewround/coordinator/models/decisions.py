@@ -16,11 +16,10 @@ from fewround.protocol.deliveries import DeliveryRecord
 from fewround.protocol.limits import (
     LIMIT_TITLES,
     describe_causes,
-    describe_removal,
-    describe_rescaled_columns,
     format_bound,
     format_value,
     list_broken_limits,
+    list_findings,
 )
 from fewround.protocol.models import Hold, ModelRecord, ModelResult, RunRequest, RunTarget
 from fewround.protocol.night_names import split_night_name
@@ -289,9 +288,8 @@ def _describe_broken_limits(changes: RefitChanges) -> list[str]:
         if files := describe_causes(limit):
             text += f" Largest in {files}."
         sentences.append(text)
-    parts = [blocks, *(blocks.deliveries or {}).values()] if blocks else []
-    findings = *map(describe_rescaled_columns, parts), describe_removal(changes.removed_blocks)
-    return [*sentences, *filter(None, dict.fromkeys(findings))]
+    remedy = "If the model's change is a mistake, undo it with `fewround model update`."
+    return [*sentences, *list_findings(changes), *[remedy] * bool(changes.changed_options)]
 
 
 def is_final(existing: ModelResult | None, target: RunTarget) -> bool:

@@ -1,5 +1,6 @@
 """The binding of the names of tables and components in a parsed expression to attachments."""
 
+import math
 from collections.abc import Mapping
 
 from fewround.errors import RefusalError, suggest_match
@@ -115,10 +116,12 @@ def _check_outcomes_are_unused(nodes: list[Expression]) -> None:
 
 
 def check_exposure_is_not_predicted(exposure: Input | None, offset: Input | None) -> None:
-    """Refuse an offset with a prediction that has the model's own exposure."""
+    """Refuse an offset with a prediction that has the model's own exposure, unless it cancels."""
     if exposure is None or offset is None:
         return
     own = set(list_columns(exposure.expression))
+    if _compute_log_degree(offset.expression, own) == 0:
+        return
     for node in (x for x in iterate_nodes([offset.expression]) if x.operator == "predict"):
         design, name = load_component(node)[0], node.constants[0]
         if own.intersection(list_columns(*_list_exposures(design))):
@@ -130,3 +133,33 @@ def check_exposure_is_not_predicted(exposure: Input | None, offset: Input | None
                 f" and predict({name}) adds it a second time. {remedy} `exposure`."
             )
             raise RefusalError("invalid_model", message, ["exposure", "offset"])
+
+
+def _compute_degree(node: Expression, exposures: set[str]) -> float:
+    """Return the power of the columns `exposures` to which `node` is proportional, or else NaN."""
+    if node.operator == "predict":
+        return float(bool(exposures & {*list_columns(*_list_exposures(load_component(node)[0]))}))
+    if node.operator == "column":
+        return float(node.constants[0] in exposures)
+    degrees = [_compute_degree(argument, exposures) for argument in node.arguments]
+    match node.operator:
+        case "multiply":
+            return sum(degrees)
+        case "divide":
+            return degrees[0] - degrees[1]
+        case "add" | "subtract" | "minimum" | "maximum" if len(set(degrees)) == 1:
+            return degrees[0]
+    return math.nan if any(degrees) else 0.0
+
+
+def _compute_log_degree(node: Expression, exposures: set[str]) -> float:
+    """Do the same for the exponential of `node`."""
+    match node.operator, node.arguments:
+        case "log", (argument,):
+            return _compute_degree(argument, exposures)
+        case "alternative", (_, parsed):
+            return _compute_log_degree(parsed, exposures)
+        case "add" | "subtract", arguments:
+            first, second = (_compute_log_degree(item, exposures) for item in arguments)
+            return first + second if node.operator == "add" else first - second
+    return math.nan if _compute_degree(node, exposures) else 0.0

@@ -55,6 +55,7 @@ from fewround.programs.binding.levels import (
     match_saved_forms,
     merge_label_forms,
 )
+from fewround.programs.binding.lookup_defaults import count_lookup_defaults
 from fewround.programs.binding.monotonic_levels import order_monotonic_levels
 from fewround.programs.binding.variables import (
     VariablePlan,
@@ -67,7 +68,7 @@ from fewround.programs.binding.wide_terms import (
     choose_wide_terms,
 )
 from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
-from fewround.protocol.results import MergedLevel
+from fewround.protocol.results import LookupDefault, MergedLevel
 from fewround.protocol.specification import ModelSpecification
 
 _OFFSET_ROUNDING = 1e-3  # relative; a stored logarithm may have been rounded
@@ -87,6 +88,7 @@ class BoundDesign:
     totals: RowTotals
     merged_levels: list[MergedLevel]
     operand_ranges: tuple[Variable, ...] = ()  # see `FitResult`
+    lookup_defaults: list[LookupDefault] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,10 +110,10 @@ def bind_design(
 
     With `follows_data`, the levels of `frozen` change as `refit_levels.follow_levels` allows.
     `pending_periods` are merged although their factors name no fallback.
-    The exchange "levels" always runs. "level_totals" follows for a fallback or `most_exposure`,
-    "moments" for an orthogonal polynomial, and "ranges" for products and powers of numbers,
-    and for an offset beside an exposure. "knots" finds the quantiles of splines that `frozen`
-    lacks. `run` runs the exchanges that a frozen design still needs.
+    The exchange "levels" always runs. "level_totals" follows for a fallback, `most_exposure` or a
+    table's default, "moments" for an orthogonal polynomial, and "ranges" for products and powers of
+    numbers, and for an offset beside an exposure. "knots" finds the quantiles of splines that
+    `frozen` lacks. `run` runs the exchanges that a frozen design still needs.
     """
     model = parse_model(specification)
     operands = yield from bind_operands(
@@ -119,6 +121,7 @@ def bind_design(
     )
     if frozen:
         yield from check_saved_zones(operands.design)
+    defaults = yield from count_lookup_defaults(operands.design, model.list_components(), run)
     counts = count_operand_columns(model.terms, operands)
     wide = choose_wide_terms(specification, model, operands.design.factors, counts)
     check_frozen_refits(specification, model.terms, wide, follows_data)
@@ -143,7 +146,7 @@ def bind_design(
         for operand, name in names.items()
         if operand in statistics.numbers and (operand not in known or operand.operator == "column")
     )
-    return dataclasses.replace(bound, operand_ranges=ranges)
+    return dataclasses.replace(bound, operand_ranges=ranges, lookup_defaults=defaults or None)
 
 
 def bind_operands(

@@ -11,6 +11,7 @@ from fewround.columns.text import match_unicode_forms
 from fewround.limits import DEFAULT_MAX_DELIVERY_RATIO
 from fewround.model.design.column_types import adapt_column_types, add_column_types
 from fewround.model.design.design import Design, Factor, Variable
+from fewround.model.design.rebinding import rebind_attachments
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import find_intercept
 from fewround.model.design.wide_terms import convert_to_coefficients
@@ -32,7 +33,7 @@ from fewround.programs.refit.delivery_ratio import (
 )
 from fewround.programs.refit.mean_bounds import limit_column_means
 from fewround.programs.refit.response_units import find_response_multiplier
-from fewround.programs.wide.start import convert_any_start
+from fewround.programs.wide.start import convert_any_coefficients, convert_any_start
 from fewround.protocol.aggregate import NO_SUMS, FloatArray
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
@@ -144,7 +145,9 @@ def describe_changes(
     if fit.model.mean_bounds:
         limits.append((yield from limit_column_means(current.design, new_blocks)))
     return RefitChanges(
-        shifts=_list_shifts(previous, fit, current.design, start) if has_same_link else [],
+        shifts=_list_shifts(previous, fit, earlier.design, current.design, start)
+        if has_same_link
+        else [],
         levels=list(_list_level_changes(earlier.design, current.design)),
         new_blocks=experience,
         rate_change=rate_change,
@@ -311,10 +314,13 @@ def _list_term_changes(
 
 
 def _list_shifts(
-    previous: SavedFit, fit: FitResult, design: Design, start: FloatArray
+    previous: SavedFit, fit: FitResult, earlier: Design, design: Design, start: FloatArray
 ) -> list[Shift]:
     """Compare the common coefficients in the references of `fit`, largest shift first."""
+    if (rebound := rebind_attachments(earlier, design)) is not earlier:
+        start = convert_any_coefficients(design, rebound, load_model(previous)[1])
     names = {entry.name for entry in previous.coefficients}
+    names -= _list_redefined_parameters(rebound, design)
     converted = convert_to_coefficients(design, start)
     shifts = [
         Shift(
@@ -327,6 +333,15 @@ def _list_shifts(
         if entry.name in names and entry.standard_error
     ]
     return sorted(shifts, key=lambda entry: -abs(entry.shift))[:SHIFT_COUNT]
+
+
+def _list_redefined_parameters(earlier: Design, design: Design) -> set[str]:
+    """Return those of each term with an operand whose name has another expression in `earlier`."""
+    old, new = (item.specification.terms or {} for item in (earlier, design))
+    operands = {name for name in old | new if old.get(name) != new.get(name)}
+    operands -= {item.name for item in design.factors if find_matching_factor(earlier, item)}
+    terms = (term for term in design.terms if not operands.isdisjoint(term.name.split(":")))
+    return {design.parameter_names[x] for term in terms for x in term.parameter_indices if x >= 0}
 
 
 def _list_level_changes(earlier: Design, design: Design) -> Iterator[LevelChange]:

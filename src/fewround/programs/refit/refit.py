@@ -82,7 +82,10 @@ def compare_fit(
     fit = yield from program
     assert isinstance(fit, FitResult)
     changes = yield from describe_changes(start, fit, new_blocks, bounds)
-    fit.changes = replace(changes, previous_job_id=previous.job_id)
+    path = fit.cross_validation and fit.cross_validation.path
+    estimates = {"shape": fit.shape_estimate, "power": fit.power_estimate, "alpha": path}
+    options = [x for x in fit.model.list_changed_options(previous.model) if not estimates.get(x)]
+    fit.changes = replace(changes, previous_job_id=previous.job_id, changed_options=options or None)
     return fit
 
 

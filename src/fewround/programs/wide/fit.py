@@ -158,6 +158,7 @@ def _describe_fit(
         holdout=holdout,
         sparse_periods=list_sparse_periods(dense.design, conditional_root, dispersion) or None,
         merged_levels=bound.merged_levels,
+        lookup_defaults=bound.lookup_defaults,
         design=msgspec.to_builtins(design),
         wide=_describe_wide_factors(solution),
         manifest=manifest,

@@ -13,8 +13,13 @@ from fewround.protocol.saved_fits import SavedFit
 
 
 def convert_any_start(design: Design, start: SavedFit) -> FloatArray:
-    """Like `convert_start`. A main effect that is wide in either design is copied by label."""
-    earlier, coefficients = load_model(start)
+    return convert_any_coefficients(design, *load_model(start))
+
+
+def convert_any_coefficients(
+    design: Design, earlier: Design, coefficients: FloatArray
+) -> FloatArray:
+    """Like `convert_coefficients`. A main effect that is wide in either is copied by label."""
     if not (has_wide_terms(design) or has_wide_terms(earlier)):
         return convert_coefficients(design, earlier, coefficients)
     intercept = find_intercept(design)

@@ -6,7 +6,6 @@ from typing import Any
 
 import msgspec
 
-from fewround.protocol.design_notes import describe_design
 from fewround.protocol.results import EvaluationResult, FitResult, Group
 from fewround.results.effects import has_fitted_rows
 from fewround.results.inference_text import get_interval_name
@@ -79,7 +78,7 @@ def describe_terms(fit: FitResult) -> Section:
         cards.append(Card("Merged levels", Table(header, merged, 4)))
     else:
         note += " No level was merged into a fallback."
-    notes = [note, *describe_design(fit.design)]
+    notes = [note, *fit.list_design_notes()]
     return Section("terms", "Terms", " ".join(notes), cards)
 
 

@@ -12,6 +12,7 @@ from fewround.protocol.limits import (
     format_bound,
     format_value,
     list_broken_limits,
+    list_findings,
     list_limits,
 )
 from fewround.protocol.results import FitResult, Limit, RefitChanges
@@ -42,14 +43,10 @@ def add_limits(verdict: Verdict, fit: FitResult, subject: str = "This fit") -> V
     if fit.changes is None:
         return verdict
     changes, broken = fit.changes, list_broken_limits(fit.changes)
-    findings = (
-        describe_rescaled_columns(changes.new_blocks),
-        describe_removal(changes.removed_blocks),
-    )
     statements = [
         f"{subject} follows job {_get_previous_job_id(fit, changes)}. The change in the mean"
         f" rate is {format_value(list_limits(changes)[0])}.",
-        *filter(None, findings),
+        *list_findings(changes),
         *map(_describe_broken_limit, broken),
     ]
     if not broken:
