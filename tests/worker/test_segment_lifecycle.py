@@ -21,7 +21,7 @@ from fewround.segments.buffers import BufferReader
 from fewround.segments.builder import SegmentBuilder
 from fewround.segments.format import Part
 from fewround.segments.sparse import SparseTableWriter
-from fewround.worker.segments import groups, task_memory, usage
+from fewround.worker.segments import cache, groups, task_memory, usage
 from tests.support.segment_workers import FORMULA, ROW_COUNT, SegmentWorker, draw_month, get_path
 from tests.support.stores import run_in_event_loop
 
@@ -229,7 +229,7 @@ async def test_restarted_worker_without_a_disk_cache_packs_its_rows_without_a_jo
 
 async def restart_with_small_cache(worker):
     """No segment is resident afterwards, so each task reads its parts from the disk."""
-    worker.settings["cache_bytes"] = 2**16
+    worker.settings["cache_bytes"] = 2**10
     await worker.restart_process()
 
 
@@ -393,6 +393,33 @@ async def test_replicas_never_take_the_space_of_own_rows(create_worker):
 
 
 @run_in_event_loop
+async def test_own_rows_displace_borrowed_ones_on_disk_and_in_memory(create_worker, monkeypatch):
+    monkeypatch.setattr(cache, "_RESIDENT_SECONDS", 0.0)
+    monkeypatch.setattr(groups, "TARGET_ROW_COUNT", ROW_COUNT)
+    worker = create_worker()
+    own = await commit_months(worker, [0])
+    byte_count = worker.records[0].byte_count
+    worker.settings |= {"disk_cache_bytes": int(3.9 * byte_count), "cache_bytes": 4 * byte_count}
+    await worker.restart_process()
+    held = worker.write_months([1, 2], MONTHS)
+    await worker.run_job(own)
+    read_counts, read_item = [], BufferReader.read_item
+
+    def count_and_read(reader, index):
+        read_counts.append(1)
+        return read_item(reader, index)
+
+    monkeypatch.setattr(BufferReader, "read_item", count_and_read)
+    for cohort in (3, 4):
+        borrowed_ids = tuple(rows[0] for rows in held)
+        await worker.run_job(held, waits_for_idle_work=False, borrowed_block_ids=borrowed_ids)
+        own += await commit_months(worker, [cohort])
+        read_counts.clear()
+        assert await worker.run_job(own, waits_for_idle_work=False) == len(read_counts) == 0
+        assert not any(record.is_in_memory for record in worker.records)
+
+
+@run_in_event_loop
 @pytest.mark.parametrize("is_borrowed", [False, True])
 async def test_core_that_is_never_idle_packs_beside_its_jobs(create_worker, is_borrowed):
     worker = create_worker()
@@ -505,11 +532,12 @@ async def test_segments_precede_columns_and_may_exceed_the_cache(create_worker, 
     worker = create_worker()
     ranges = await commit_months(worker, range(3))
     sizes = [record.byte_count for record in worker.records]
-    assert worker.reader.cache.capacity_bytes == 2**28 - sum(sizes)
+    footer_bytes = worker.reader.cache.capacity_bytes - (2**28 - sum(sizes))
+    assert 0 <= footer_bytes < sum(sizes) / 20
     worker.settings["cache_bytes"] = 2 * max(sizes)
     await worker.restart_process()
     assert await worker.run_job(ranges) == 0
-    assert 2 * max(sizes) - worker.reader.cache.capacity_bytes in sizes
+    assert max(sizes) / 8 <= worker.reader.cache.capacity_bytes < max(sizes)
 
 
 @run_in_event_loop

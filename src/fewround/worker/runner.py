@@ -262,7 +262,9 @@ class TaskRunner:
         """If the request meets a damaged segment, it is repeated on the files."""
         if (hints := get_segment_hints(request)) is not None:
             self._reader.record_used_names(rows.dataset, hints.list_names())
-            segments = TaskSegments(self._segments, rows.dataset, hints.list_names(), held_keys)
+            segments = TaskSegments(
+                self._segments, rows.dataset, hints.list_names(), held_keys, rows.borrowed_block_ids
+            )
             with suppress(BufferDamagedError):
                 packed = replace(rows, segments=segments)
                 aggregate = run_request(request, packed, cache, self._get_key)

@@ -82,7 +82,7 @@ class DatasetSegments:
     def divide_build(self, ranges: Ranges, request: PackRequest) -> Division:
         """The probable restatements of a segment form one group, on the core that has it."""
         core_count = self._catalog.core_count
-        records = [] if request.is_replica else self.list_records()
+        records = [x for x in self.list_records() if request.is_replica or x.core_index is not None]
         restated = group_restated_ranges(ranges, records, self._find_files, not request.adds_rows)
         grouped = {rows for _, group in restated for rows in group}
         parts = [others := tuple(rows for rows in ranges if rows not in grouped)]

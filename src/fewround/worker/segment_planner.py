@@ -309,9 +309,10 @@ class SegmentPlanner:
         if ranges := segments.list_replica_ranges():
             await segments.pack_missing_rows(ranges, segments.create_request(is_replica=True))
             await segments.compact_rows(ranges, segments.create_request(is_replica=True))
-            for record, _ in self.catalog.choose_segments(ranges)[0]:
-                if record.core_index is None:
-                    await asyncio.to_thread(self._store.mark_used, record.id, REPLICA_AGE_SECONDS)
+            # Refits may never open the own segments, which must still be the last to be evicted.
+            for rows, age in ((ranges, REPLICA_AGE_SECONDS), (segments.usage.own_ranges, 0.0)):
+                for record, _ in self.catalog.choose_segments(rows)[0]:
+                    await asyncio.to_thread(self._store.mark_used, record.id, age)
 
     def _save_usages(self) -> None:
         content = Raw(encode({name: item.usage for name, item in self._datasets.items()}))

@@ -1,5 +1,6 @@
 """One core's view of the segments: those in the store, and those that only it has in memory."""
 
+import math
 import secrets
 import shutil
 import time
@@ -41,8 +42,9 @@ _ABANDONED_SECONDS = 3 * 86400.0
 CACHED_BYTES_PER_ROW = 32  # of a typical model's columns
 _RECORD_NAME = "record"
 _BUFFER_NAMES = "main", "sparse"
-_RESIDENT_SHARE = 7 / 8  # of the column cache's capacity
-_RESIDENT_SECONDS = 60.0  # after its last use, for which no other buffer displaces one
+# Of the cache, up to which parts are admitted, and the sparse tables, which every refit needs.
+_RESIDENT_SHARES = 7 / 8, 15 / 16
+_RESIDENT_SECONDS = 60.0  # after its last use, for which no other dataset displaces a buffer
 
 logger = structlog.get_logger()
 
@@ -97,12 +99,17 @@ class SegmentCache:
             self.store.remove_segment(segment_id)
             self._close_segment(segment_id)
 
-    def open_segment(self, record: SegmentRecord, guard: DiskGuard) -> OpenSegment | None:
-        """Return None, and remove the segment, if it is damaged."""
+    def open_segment(
+        self, record: SegmentRecord, guard: DiskGuard, is_borrowed: bool
+    ) -> OpenSegment | None:
+        """Return None, and remove the segment, if it is damaged.
+
+        One whose rows `is_borrowed` from another worker stays a replica, on disk and in memory.
+        """
         if opened := self.borrow_segment(record, guard):
             self._open[record.id] = opened
-            self._admit_files(opened.files)
-            self.store.mark_used(record.id)
+            self._admit_files(opened.files, record.dataset, is_borrowed)
+            self.store.mark_used(record.id, REPLICA_AGE_SECONDS * opened.files[0].is_borrowed)
             with suppress(BufferDamagedError):
                 for file in opened.files:
                     file.load_items()
@@ -152,9 +159,9 @@ class SegmentCache:
         """Return outputs in the store or else in memory, or raise `PackingError`.
 
         `stack` removes them, unless `add_segment` has published them. The new segment shares the
-        main buffer of any `base`.
+        main buffer of any `base`, which it will replace, so it may evict a replica.
         """
-        unused_seconds = _ABANDONED_SECONDS if is_replica else REPLICA_AGE_SECONDS
+        unused_seconds = _ABANDONED_SECONDS if is_replica and not base else REPLICA_AGE_SECONDS
         may_store = not (base and base.record.is_in_memory)
         with guard(), suppress(OSError):
             if may_store and self.store.has_space(expected_bytes, unused_seconds):
@@ -197,7 +204,7 @@ class SegmentCache:
         sparse = BufferFile(*new.sparse_file.finish_buffer(), False, self._remove_damaged_segments)
         files, segment = (main, sparse), _create_segment(main, sparse)
         if not request.is_replica:
-            self._admit_files(files, is_forced=new.directory is None)
+            self._admit_files(files, dataset, False, is_forced=new.directory is None)
             for file in files:
                 file.load_items()
         record = SegmentRecord(
@@ -234,29 +241,37 @@ class SegmentCache:
             if buffer in record.buffers:
                 self._remove_damaged_segment(segment_id)
 
-    def _admit_files(self, files: Sequence[BufferFile], is_forced: bool = False) -> None:
-        """Make `files` resident if they fit beside those in use, so that a scan keeps its share."""
+    def _admit_files(
+        self, files: Sequence[BufferFile], dataset: str, is_borrowed: bool, is_forced: bool = False
+    ) -> None:
+        """Make as many items of `files` resident as fit, after the eviction of less needed ones.
+
+        A dataset's own rows never displace each other, so that a scan keeps its share.
+        """
         now = time.monotonic()
         for file in files:
-            file.use_time = now
-        if all(file.is_resident for file in files):
+            is_stale = now - file.use_time >= _RESIDENT_SECONDS
+            file.is_borrowed, file.use_time = is_borrowed and (file.is_borrowed or is_stale), now
+        if all(len(file.resident_indices) == len(file) for file in files):
             return
-        resident = [file for file in self._list_files() if file.is_resident and file not in files]
-        in_memory = [item for item in list(self._open.values()) if item.record.is_in_memory]
-        pinned = self._list_files(in_memory)
-        kept = {
-            file for file in resident if file in pinned or now - file.use_time < _RESIDENT_SECONDS
-        }
-        if _count_bytes({*kept, *files}) > self._count_allowed_bytes() and not is_forced:
-            return
-        byte_count = _count_bytes({*resident, *files})
-        for file in sorted(set(resident) - kept, key=lambda file: file.use_time):
-            if byte_count > self._count_allowed_bytes():
+        victims, pinned = set[BufferFile](), set(files)
+        for item in list(self._open.values()):
+            pinned.update(item.files if item.record.is_in_memory else ())
+            for file in item.files:
+                is_stale = now - file.use_time >= _RESIDENT_SECONDS
+                is_needed = item.record.dataset == dataset and not file.is_borrowed
+                if (file.is_borrowed and not is_borrowed) or (is_stale and not is_needed):
+                    victims.add(file)
+        used_bytes = _count_bytes({*self._list_files(), *files})
+        missing_bytes = sum(file.record.byte_count - file.resident_bytes for file in files)
+        for file in sorted(victims - pinned, key=lambda x: (not x.is_borrowed, x.use_time)):
+            if used_bytes + missing_bytes > self._count_allowed_bytes():
+                used_bytes -= file.resident_bytes
                 file.release_items()
-                byte_count -= file.record.byte_count
-        for file in files:
-            file.is_resident = True
-        self._limit_columns(byte_count)
+        for file, share in reversed(list(zip(files, _RESIDENT_SHARES, strict=True))):
+            limit = math.inf if is_forced else share * self._reader.cache.total_bytes
+            file.admit_items(limit - _count_bytes({*self._list_files(), *files}))
+        self._limit_columns(_count_bytes({*self._list_files(), *files}))
 
     def _close_segment(self, segment_id: str) -> None:
         if self._open.pop(segment_id, None):
@@ -271,14 +286,13 @@ class SegmentCache:
             POOL.release_memory(cache.capacity_bytes - cache.used_bytes)
 
     def _count_resident_bytes(self) -> int:
-        return _count_bytes(file for file in self._list_files() if file.is_resident)
+        return _count_bytes(self._list_files())
 
     def _count_allowed_bytes(self) -> int:
-        return int(_RESIDENT_SHARE * self._reader.cache.total_bytes)
+        return int(_RESIDENT_SHARES[0] * self._reader.cache.total_bytes)
 
-    def _list_files(self, segments: Iterable[OpenSegment] | None = None) -> set[BufferFile]:
-        items = list(self._open.values() if segments is None else segments)
-        return {file for item in items for file in item.files}
+    def _list_files(self) -> set[BufferFile]:
+        return {file for item in list(self._open.values()) for file in item.files}
 
 
 def _create_segment(main: BufferFile, sparse: BufferFile) -> Segment:
@@ -290,4 +304,4 @@ def _get_record_key(segment_id: str) -> str:
 
 
 def _count_bytes(files: Iterable[BufferFile]) -> int:
-    return sum(file.record.byte_count for file in files)
+    return sum(file.resident_bytes for file in files)

@@ -55,7 +55,7 @@ class _DiskBuffer:
 
 
 class BufferFile(Sequence[Any]):
-    """The items of an open buffer. Unless it is resident, each task reads those that it needs."""
+    """The items of an open buffer. Each task reads those that it needs and finds absent."""
 
     def __init__(
         self,
@@ -66,7 +66,8 @@ class BufferFile(Sequence[Any]):
     ) -> None:
         self.record = record
         self.use_time = time.monotonic()
-        self.is_resident = False  # whether it keeps its items between tasks
+        self.is_borrowed = True  # whether its latest uses were for another worker's rows
+        self.resident_indices: frozenset[int] = frozenset()  # of the items that it keeps
         self.reader = BufferReader(buffer, is_main, record.checksum)
         self._on_damage = on_damage
         self._items: dict[int, Any] = {}
@@ -81,20 +82,30 @@ class BufferFile(Sequence[Any]):
         byte_count = self.reader.items[index].byte_count
         if (item := self._items.get(index)) is not None:
             return item
-        if not self.is_resident:
+        if index not in self.resident_indices:
             read_item = partial(self._read_item, index)
             return get_task_memory().load_item((self.record, index), byte_count, read_item)
         item = self._read_item(index)
-        return self._items.setdefault(index, item) if self.is_resident else item
+        return self._items.setdefault(index, item) if index in self.resident_indices else item
+
+    @property
+    def resident_bytes(self) -> int:
+        return sum(self.reader.items[index].byte_count for index in self.resident_indices)
+
+    def admit_items(self, byte_count: float) -> None:
+        """Make further items resident, as far as `byte_count` bytes allow."""
+        for index, item in enumerate(self.reader.items):
+            if index not in self.resident_indices and item.byte_count <= byte_count:
+                self.resident_indices |= {index}
+                byte_count -= item.byte_count
 
     def load_items(self) -> None:
-        """Read all items of a resident file."""
-        if self.is_resident and len(self._items) < len(self):
-            list(self)
+        for index in sorted(self.resident_indices - self._items.keys()):
+            self[index]
 
     def release_items(self) -> None:
         """A task keeps the item that it is using."""
-        self.is_resident, self._items = False, {}
+        self.resident_indices, self._items = frozenset(), {}
 
     def _read_item(self, index: int) -> Any:
         try:

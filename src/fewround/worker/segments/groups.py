@@ -69,7 +69,7 @@ def group_ranges(
 def group_restated_ranges(
     ranges: Ranges, records: Sequence[SegmentRecord], find_files: FileFinder, includes_held: bool
 ) -> list[tuple[int, Ranges]]:
-    """Return the core of each open segment, with the new ranges that may restate its sources.
+    """Return the core of each segment, with the new ranges that may restate its sources.
 
     Such a range is in one of its series, and has the size of a source whose file is gone, or with
     `includes_held` of any source.
@@ -86,11 +86,11 @@ def group_restated_ranges(
             for (block_id, start, stop), digest in zip(record.sources, record.digests, strict=True)
             if digest and (includes_held or not find_files(block_id))
         }
-        if sizes and record.core_index is not None:
+        if sizes:
             keys = set(map(get_series_key, record.sources)) - {""}
             group = [x for x in new if x[2] - x[1] in sizes and get_series_key(x) in keys]
             if members := set(group):
-                groups.append((record.core_index, tuple(group)))
+                groups.append((record.core_index or 0, tuple(group)))
                 new = [rows for rows in new if rows not in members]
     return groups
 

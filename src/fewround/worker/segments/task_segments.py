@@ -1,6 +1,6 @@
 """The segments that one task reads on one core."""
 
-from collections.abc import Hashable, Sequence, Set
+from collections.abc import Collection, Hashable, Sequence, Set
 
 from fewround.passes.contract import SegmentFilter, SegmentSelection
 from fewround.protocol.messages import RowRange
@@ -15,7 +15,12 @@ class TaskSegments:
     """It belongs to the task's thread."""
 
     def __init__(
-        self, cache: SegmentCache, dataset: str, names: Set[str], held_keys: set[Hashable]
+        self,
+        cache: SegmentCache,
+        dataset: str,
+        names: Set[str],
+        held_keys: set[Hashable],
+        borrowed_ids: Collection[str] = (),
     ) -> None:
         """It offers only segments that have the columns `names`.
 
@@ -24,7 +29,7 @@ class TaskSegments:
         self._cache, self._dataset, self._names = cache, dataset, names
         self._offered: dict[str, OpenSegment] = {}  # by id
         self._selections: dict[str, SegmentSelection] = {}  # by id: the accepted ones
-        self._held_keys = held_keys
+        self._held_keys, self._borrowed_ids = held_keys, set(borrowed_ids)
 
     def select_segments(
         self, ranges: Sequence[RowRange], can_use: SegmentFilter, guard: DiskGuard
@@ -38,9 +43,10 @@ class TaskSegments:
                     if not self._cache.has_unchanged_rows(self._dataset, choice.ranges):
                         return False
                 self._held_keys.add(key)
-            if not (
-                opened := self._offered.get(record.id) or self._cache.open_segment(record, guard)
-            ):
+            ids = self._borrowed_ids
+            is_borrowed = bool(ids) and ids.issuperset(rows[0] for rows in choice.ranges)
+            opened = self._offered.get(record.id)
+            if not (opened := opened or self._cache.open_segment(record, guard, is_borrowed)):
                 return False
             self._offered[record.id] = opened
             selection = SegmentSelection(
