@@ -163,6 +163,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Generating the same bytes on every machine, quickly](synthetic-data.md) | Current |
 | [The start-up of a command](command-start-up.md) | Current, except that [Packages, names and two libraries](package-structure.md) replaces httptools |
 | [Packages, names and two libraries](package-structure.md) | Current |
+| [The manual's form, and its tested examples](manual.md) | Current |
 | [Reported behaviour that stays](unchanged-defaults.md) | Current, except that [One declared type, and one conversion](declared-column-types.md) replaces its rule for `float32` arithmetic |
 | [Zones, plans of copies, and draining](zones.md) | Current |
 
