@@ -14,6 +14,7 @@ from fewround import Client, Fit
 from fewround.cli.main import COMMANDS
 from fewround.coordinator.server import create_routes
 from fewround.protocol import commit, impact, results, selection_results
+from fewround.store.records import ALL_PREFIXES
 
 ROOT = Path(__file__).parents[1]
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
@@ -141,6 +142,11 @@ def test_routes_are_documented():
     patterns = [f"{x.method} {re.sub('{.*?}', '[A-Z]+', x.pattern)}[`?]" for x in routes]
     page = (ROOT / "docs" / "http-api.md").read_text()
     assert routes and [pattern for pattern in patterns if not re.search(pattern, page)] == []
+
+
+def test_store_keys_are_documented():
+    page = (ROOT / "docs" / "store.md").read_text()
+    assert [prefix for prefix in ALL_PREFIXES if f"| `{prefix}" not in page] == []
 
 
 def test_result_fields_and_refusal_codes_are_documented():
