@@ -288,10 +288,12 @@ def encode_model(model: Document) -> Document:
 
 
 def _encode_component(fit: Any) -> Any:
-    """Return anything but a fit or its file as it is."""
-    if isinstance(fit, os.PathLike) or (isinstance(fit, str) and is_file_name(fit)):
-        from fewround.client.fit import Fit
+    """Return anything but a fit, its document or its file as it is."""
+    from fewround.client.fit import Fit
 
+    if isinstance(fit, dict) and "manifest" in fit:
+        fit = Fit(fit)
+    elif isinstance(fit, os.PathLike) or (isinstance(fit, str) and is_file_name(fit)):
         try:
             fit = Fit.load(fit)
         except OSError as error:

@@ -1,6 +1,7 @@
 """Look-ups in the repository that answer an unknown name with an API error."""
 
 import asyncio
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from fewround.protocol.job_kinds import JOB_KINDS, list_fit_references
 from fewround.protocol.results import FitResult, ManifestForm
 from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
 from fewround.protocol.specification import ModelSpecification, list_component_jobs
+from fewround.results.checksums import CHECKSUM_PROBLEM, has_wrong_checksum
 from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
 
@@ -92,12 +94,24 @@ async def load_fits(repository: Repository, submission: AnySubmission) -> dict[s
 
 
 async def embed_components(repository: Repository, model: ModelSpecification) -> ModelSpecification:
-    """Return `model` with the fit of each job id in its `models`."""
+    """Return `model` with the fit of each job id in its `models`. Refuse an edited result."""
+    for name, source in (model.models or {}).items():
+        if isinstance(source, dict) and source.get("checksum"):
+            await asyncio.to_thread(_check_component, name, source)
     fits = {
         name: msgspec.to_builtins(await load_fit(repository, job_id))
         for name, job_id in list_component_jobs(model.models).items()
     }
     return replace(model, models=(model.models or {}) | fits) if fits else model
+
+
+def _check_component(name: str, document: dict[str, Any]) -> None:
+    try:
+        is_edited = has_wrong_checksum(msgspec.convert(document, FitResult))
+    except msgspec.ValidationError as error:
+        raise ApiError("invalid_request", f"The model {name!r} is damaged: {error}.") from None
+    if is_edited:
+        raise ApiError("invalid_request", f"Cannot use the model {name!r}. {CHECKSUM_PROBLEM}")
 
 
 async def load_fit(repository: Repository, job_id: str) -> SavedFit:

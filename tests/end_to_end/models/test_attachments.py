@@ -1,6 +1,7 @@
 """Tables and components on a real cluster: commands, HTTP, nights, restarts and a new leader."""
 
 import io
+import json
 from functools import partial
 from urllib.request import Request, urlopen
 
@@ -8,6 +9,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+import fewround
 from fewround import Fit
 from fewround.client.errors import ClientError
 from tests.support.cluster import run_cluster, wait_until
@@ -102,6 +104,18 @@ def test_request_may_have_columns_and_job_ids(cluster, fit_path):
     assert np.exp(fit.params.item()) == pytest.approx(pooled.mu.sum() / NIGHTS[0].years.sum(), 1e-3)
     with pytest.raises(ClientError, match="There is no job"):
         cluster.client.fit("policies", "claims ~ predict(m)", models={"m": "0" * 16})
+
+
+def test_edited_result_is_no_component(cluster, fit_path):
+    document = json.loads(fit_path.read_text())
+    model = {"formula": "claims ~ offset(log(predict(m)))", "models": {"m": document}}
+    job_id = cluster.client.submit({"dataset": "policies", "model": model})["job_id"]
+    assert Fit(cluster.client.wait(job_id)).params.item() == pytest.approx(0, abs=1e-3)
+    document["coefficients"][0]["estimate"] += 1
+    with pytest.raises(ClientError, match=r"Cannot use the model 'm'. .* edited or damaged"):
+        cluster.client.submit({"dataset": "policies", "model": model})
+    with pytest.raises(ClientError, match="writes the original again"):
+        fewround.fit(NIGHTS[0], **model)
 
 
 def test_registered_models_are_refitted_after_restarts(cluster, fit_path, directory, tmp_path):
