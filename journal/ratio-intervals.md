@@ -24,8 +24,16 @@ The normal interval shades too many sparse cells, and always on the side that ra
 gets Garwood's interval of the Poisson multiple with its mean and variance. The sum of a cell's own squared residuals
 was the other candidate for the variance. A cell without claims makes it nearly 0, so I did not build it.
 
-A pure premium has no variance function, and its pass has only the product of the two means. It takes one ratio of
-variance to mean from all evaluated rows.
+A pure premium has no variance function. It first took one ratio of variance to mean from all evaluated rows, which is wrong
+wherever the severity varies. An independent tester (a model) gave 3% of the rows, the trucks, ten times the cost of a claim:
+
+| A row's variance | Truck cells that exclude 1 | Car cells |
+|---|---|---|
+| Proportional to its expected amount | 0.24 | 0.00 |
+| Proportional to its frequency times its squared severity | 0.02 | 0.06 |
+
+The second costs one more linear predictor. Its constant comes from the evaluated rows and not from the severity fit's dispersion,
+which depends on how that fit weights rows with several claims, and which omits the overdispersion of the counts.
 
 ## AUC
 

@@ -31,6 +31,21 @@ from fewround.protocol.rows import Column
 
 CHUNK_ROW_COUNT = 2**14  # the `TOTAL_NAMES` of this many rows fit in the L2 cache
 _MAXIMUM_VARIANCE = 1e290  # of a row, so that no sum overflows
+_LOG_COST_RANGE = (-100.0, 100.0)  # likewise
+
+
+class Severity(Struct, frozen=True):
+    """The part of a pure premium that is the mean cost of one claim."""
+
+    estimate: FloatArray  # zero for the frequency model's parameters
+    offset_index: int | None  # of a variable
+
+    def compute_costs(self, design: Design, batch: EncodedBatch) -> FloatArray:
+        offset = None if self.offset_index is None else batch.variables[self.offset_index]
+        rows = replace(batch, exposure=None, offset=offset)
+        return np.asarray(
+            np.exp(compute_predictor(design, self.estimate, rows).clip(*_LOG_COST_RANGE))
+        )
 
 
 class Scoring(Struct, frozen=True):
@@ -39,11 +54,9 @@ class Scoring(Struct, frozen=True):
     estimate: FloatArray
     center: float
     scale: float
-    is_product: bool = False  # of two models with the log link; it has no deviance
-    has_variances: bool = False  # the extra total is the weighted variance function of the mean
-    outcome_bins: tuple[float, float] | None = (
-        None  # center and scale, of predictors with the exposure
-    )
+    severity: Severity | None = None  # of a product of two models, which has no deviance
+    has_variances: bool = False  # the extra total is the variance at a dispersion of 1
+    outcome_bins: tuple[float, float] | None = None  # of predictors with the exposure
 
 
 @dataclass(slots=True)
@@ -60,7 +73,7 @@ class GroupTotals:
     score_extras: FloatArray
     outcomes: FloatArray  # the weighted successes and failures in each of `Scoring.outcome_bins`
     deviance: float = 0.0
-    residual_square_total: float = 0.0  # only of a product
+    residual_square_total: float = 0.0  # only of a product; each square is divided by the cost
     saturated_log_likelihood: float = 0.0  # only of a family with a shape
 
     def list_tables(self) -> list[FloatArray]:
@@ -101,13 +114,14 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
     def add_batch(self, result: GroupTotals, batch: EncodedBatch) -> None:
         scoring = self.scoring
         scores = self._score_rows(result, batch, scoring) if scoring else np.zeros(0)
+        costs = self._compute_costs(batch)
         for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
             rows = slice(start, start + CHUNK_ROW_COUNT)
             totals, bins = self._compute_row_totals(batch, rows, scores[rows]), None
             if scoring:
                 bins = find_score_bins(scores[rows], scoring.center, scoring.scale)
                 add_rows(result.scores, bins, totals)
-            extras = self._add_extras(result, batch, rows, totals, scores[rows], bins)
+            extras = self._add_extras(result, batch, rows, totals, scores[rows], costs[rows], bins)
             for index, cells in enumerate(self._iterate_cells(batch, rows, len(totals))):
                 add_rows(result.tables[index], cells, totals)
                 if extras is not None:
@@ -120,6 +134,7 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
         rows: slice,
         totals: FloatArray,
         scores: FloatArray,
+        costs: FloatArray,
         bins: Indices | None,
     ) -> FloatArray | None:
         """Add the extra sums that belong to no table, and return each row's extra totals, if any.
@@ -127,8 +142,6 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
         `totals` begins with the columns `TOTAL_NAMES` of `rows`, and `bins` are those of `scores`.
         """
         scoring, actual, expected = self.scoring, totals[:, 2], totals[:, 3]
-        if scoring and scoring.is_product:
-            result.residual_square_total += float(np.square(actual - expected).sum())
         if not (result.score_extras.shape[1] or len(result.outcomes)):
             return None
         weights = read_rows(batch.weights, rows) if batch.weights else 1.0
@@ -143,10 +156,19 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
             add_columns(result.outcomes, outcome_bins, np.stack([actual, weights - actual], axis=1))
         if not scoring.has_variances:
             return None
-        variances = get_family(self.design.specification).compute_variance(expected / weights)
-        extras = np.minimum(weights * variances, _MAXIMUM_VARIANCE).reshape(-1, 1)
+        if scoring.severity:  # a sum of claims has a variance proportional to count * cost**2
+            result.residual_square_total += float((np.square(actual - expected) / costs).sum())
+            variances = expected * costs
+        else:
+            family = get_family(self.design.specification)
+            variances = weights * family.compute_variance(expected / weights)
+        extras = np.minimum(variances, _MAXIMUM_VARIANCE).reshape(-1, 1)
         add_columns(result.score_extras, bins, extras)
         return np.asarray(extras)
+
+    def _compute_costs(self, batch: EncodedBatch) -> FloatArray:
+        severity = self.scoring and self.scoring.severity
+        return severity.compute_costs(self.design, batch) if severity else np.zeros(0)
 
     def _iterate_cells(self, batch: EncodedBatch, rows: slice, row_count: int) -> Iterator[Indices]:
         """Yield the cell of each of `rows` in each table."""
@@ -161,7 +183,7 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
         """Return each row's predictor at unit exposure, and add the scalar sums to `result`."""
         scores = compute_predictor(self.design, scoring.estimate, replace(batch, exposure=None))
         family = get_family(self.design.specification)
-        if not scoring.is_product:
+        if not scoring.severity:
             result.deviance += compute_deviance(self.design, batch, scores)
         if self.design.specification.shape is not None:
             result.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1, [batch])
@@ -181,7 +203,7 @@ class GroupTotalsRequest(DesignRequest[GroupTotals], frozen=True):
             totals[:, 3] = response != 0
         else:
             family = get_family(self.design.specification)
-            compute_mean = np.exp if self.scoring.is_product else family.compute_mean
+            compute_mean = np.exp if self.scoring.severity else family.compute_mean
             # The logarithm of zero exposure gives a mean of zero.
             np.multiply(weights, compute_mean(scores + np.log(exposure)), out=totals[:, 3])
         return totals

@@ -82,6 +82,25 @@ def test_intervals_of_a_pure_premium_cover_the_true_ratio():
     assert 0.92 < ((cells.ratio_lower < 1) & (cells.ratio_upper > 1)).mean() < 0.99
 
 
+@pytest.mark.parametrize("terms", ["vehicle", "offset(log(value))"])
+def test_intervals_of_a_pure_premium_widen_with_the_cost_of_a_claim(terms):
+    generator, count = np.random.default_rng(0), 100_000
+    rows = pd.DataFrame({"vehicle": generator.choice(["car", "truck"], count, p=[0.9, 0.1])})
+    rows["district"], rows["value"] = np.arange(count) % 200, np.where(rows.vehicle == "car", 1, 10)
+    rows["claims"] = generator.poisson(0.5, count)
+    rows["amount"] = generator.gamma(rows.claims, 1000 * rows.value)
+    frequency = fewround.fit(rows, "claims ~ vehicle")
+    severity = fewround.fit(rows, f"amount ~ {terms}", family="gamma", exposure="claims")
+    by = "C(district):vehicle"
+    cells, compared = (
+        fewround.evaluate(frequency, rows, severity=severity, by=by, baseline=baseline).tables[by]
+        for baseline in (None, "2 * value")
+    )
+    pd.testing.assert_frame_equal(cells, compared)
+    shares = ((cells.ratio_lower > 1) | (cells.ratio_upper < 1)).groupby(level=1).mean()
+    assert shares.between(0.01, 0.08).all() and len(shares) == 2
+
+
 @pytest.mark.parametrize("terms", ["1", "area", "area + age + log(density)"])
 @pytest.mark.parametrize("options", [{}, {"link": "cloglog", "exposure": "exposure"}])
 def test_auc_is_the_mann_whitney_statistic_of_the_predictions(terms, options):

@@ -158,6 +158,7 @@ class ImpactRequest(GroupTotalsRequest, frozen=True, kw_only=True):
         baseline_scores, baseline_log_rates = self.baseline.compute_scores(batch)
         if self.has_deviance:
             result.baseline_deviance += self._compute_baseline_deviance(batch, baseline_log_rates)
+        costs = self._compute_costs(batch)
         totals = create_totals(min(batch.row_count, CHUNK_ROW_COUNT))
         for start in range(0, batch.row_count, CHUNK_ROW_COUNT):
             rows = slice(start, start + CHUNK_ROW_COUNT)
@@ -168,7 +169,7 @@ class ImpactRequest(GroupTotalsRequest, frozen=True, kw_only=True):
                 evaluation.scores, bins := find_score_bins(scores[rows], *score_bins), totals
             )
             extras = self._add_extras(
-                evaluation, batch, rows, totals[: len(cells)], scores[rows], bins
+                evaluation, batch, rows, totals[: len(cells)], scores[rows], costs[rows], bins
             )
             for table, values, location in (
                 (result.baseline_scores, baseline_scores[rows], self.baseline_bins),

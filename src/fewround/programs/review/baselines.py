@@ -13,7 +13,11 @@ from fewround.model.design.design import Design, Input, Roles, Variable
 from fewround.model.formula.parser import parse_where
 from fewround.passes.review.impact import Baseline
 from fewround.programs.review.leaks import check_common_types
-from fewround.programs.review.merged_designs import merge_column_types, merge_terms
+from fewround.programs.review.merged_designs import (
+    create_variables,
+    merge_column_types,
+    merge_terms,
+)
 from fewround.programs.review.metrics import EvaluatedModel
 from fewround.programs.review.premium_roles import (
     is_same_input,
@@ -47,7 +51,7 @@ def bind_column_baseline(
     unit = unit or _get_prediction_unit(model)
     divisors = _list_divisors(model, unit)
     baseline = Baseline(offset_index=len(design.variables), unit=_convert_unit(model, unit))
-    return BoundBaseline(design, _create_variables([column]), baseline, unit, divisors)
+    return BoundBaseline(design, create_variables([column]), baseline, unit, divisors)
 
 
 def bind_fit_baseline(
@@ -87,7 +91,7 @@ def bind_fit_baseline(
         is_like_prediction=is_like_prediction,
     )
     is_held_out = all(_excludes_rows(source.roles, model) for source in other.sources)
-    return BoundBaseline(design, _create_variables(inputs), baseline, unit, divisors, is_held_out)
+    return BoundBaseline(design, create_variables(inputs), baseline, unit, divisors, is_held_out)
 
 
 def _get_prediction_unit(model: EvaluatedModel) -> BaselineUnit:
@@ -173,17 +177,3 @@ def _excludes_rows(fitted: Roles, model: EvaluatedModel) -> bool:
     except RefusalError:  # the same condition may then select other rows
         return False
     return are_disjoint(conjuncts, split_conjunction(where.expression))
-
-
-def _create_variables(inputs: Sequence[Input]) -> tuple[Variable, ...]:
-    return tuple(
-        Variable(
-            name=item.name,
-            minimum=0.0,
-            maximum=0.0,
-            center=0.0,
-            scale=1.0,
-            expression=item.expression,
-        )
-        for item in inputs
-    )

@@ -87,8 +87,9 @@ def analyze_impact(
     bound_baseline, sources = yield from _bind_baseline(model, premium_options, options)
     merged = bound_baseline.design
     groupings = yield from choose_all_groupings(merged, sources, model.where, by)
+    variables = *merged.variables, *bound_baseline.variables, *model.cost_variables
     bound = yield from rebind_design(
-        replace(merged, variables=(*merged.variables, *bound_baseline.variables)),
+        replace(merged, variables=variables),
         model.where,
         groupings.list_extra_factors(merged),
         open_indices=find_open_factors(merged, sources),
@@ -112,7 +113,7 @@ def analyze_impact(
         design,
         plan.edges,
         plan.tables,
-        create_scoring(model, ranges.scores),
+        create_scoring(model, bound.design, ranges.scores),
         link=model.link,
         baseline=baseline,
         baseline_bins=locate_scores(ranges.baseline_scores),

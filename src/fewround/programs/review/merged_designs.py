@@ -1,9 +1,11 @@
 """One design that encodes rows for two fitted models."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from fewround.model.design.column_types import add_column_types
-from fewround.model.design.design import Design, Factor, Roles
+from fewround.model.design.design import Design, Factor, Input, Roles, Variable
 from fewround.model.design.selection import ColumnPlan
 from fewround.programs.binding.column_types import bind_raw_times
 from fewround.programs.review.leaks import check_common_types
@@ -51,6 +53,15 @@ def split_terms(merged: Design, first: Design) -> tuple[Design, Design]:
     return (
         replace(merged, terms=merged.terms[:term_count], parameter_names=names[:offset]),
         replace(merged, terms=terms, parameter_names=names[offset:]),
+    )
+
+
+def create_variables(inputs: Iterable[Input | None]) -> tuple[Variable, ...]:
+    """Return variables without a term, through which a pass reads `inputs`."""
+    return tuple(
+        Variable(name=x.name, minimum=0, maximum=0, center=0, scale=1, expression=x.expression)
+        for x in inputs
+        if x
     )
 
 

@@ -10,12 +10,12 @@ from msgspec.structs import replace
 
 from fewround.expressions.nodes import list_columns
 from fewround.model.average_levels import AVERAGE_LEVEL, find_open_factors
-from fewround.model.design.design import Design, Input
+from fewround.model.design.design import Design, Input, Variable
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.upgrade.rewriter import inherit_condition
 from fewround.model.families.families import get_family
 from fewround.model.formula.parser import parse_where
-from fewround.passes.group_totals import GroupTotals, GroupTotalsRequest, Scoring
+from fewround.passes.group_totals import GroupTotals, GroupTotalsRequest, Scoring, Severity
 from fewround.passes.review.score_ranges import ScoreRangeRequest, ScoreRanges
 from fewround.programs.binding.binding import BoundDesign, rebind_design
 from fewround.programs.review.groupings import (
@@ -25,6 +25,7 @@ from fewround.programs.review.groupings import (
     choose_all_groupings,
     plan_tables,
 )
+from fewround.programs.review.merged_designs import create_variables
 from fewround.programs.review.metric_groups import (
     compute_auc,
     compute_gini,
@@ -67,6 +68,11 @@ class EvaluatedModel:
     @property
     def link(self) -> str:
         return "log" if self.premium else get_family(self.design.specification).link
+
+    @property
+    def cost_variables(self) -> tuple[Variable, ...]:
+        """They must be the last variables of the design that `create_scoring` gets."""
+        return create_variables([self.premium.severity_offset] if self.premium else [])
 
     @property
     def response(self) -> Input:
@@ -141,13 +147,16 @@ def _evaluate_rows(model: EvaluatedModel, groupings: Groupings) -> Steps[Evaluat
     fitted, estimate = model.design, model.estimate
     extra_factors = groupings.list_extra_factors(fitted)
     open_indices = find_open_factors(fitted, model.sources)
-    bound = yield from rebind_design(fitted, model.where, extra_factors, open_indices=open_indices)
+    extended = replace(fitted, variables=(*fitted.variables, *model.cost_variables))
+    bound = yield from rebind_design(
+        extended, model.where, extra_factors, open_indices=open_indices
+    )
     design = bound.design
     scored = replace(design, factors=design.factors[: len(fitted.factors)])
     ranges = yield from run_exchange("scores", ScoreRangeRequest(scored, estimate))
     plan = yield from plan_tables(design, groupings)
     request = GroupTotalsRequest(
-        plan.design, plan.edges, plan.tables, create_scoring(model, ranges)
+        plan.design, plan.edges, plan.tables, create_scoring(model, design, ranges)
     )
     sums = yield from run_exchange("evaluation", request)
     return summarize_evaluation(model, bound, plan, ranges, sums)
@@ -193,18 +202,23 @@ def summarize_evaluation(
     )
 
 
-def create_scoring(model: EvaluatedModel, ranges: ScoreRanges) -> Scoring:
+def create_scoring(model: EvaluatedModel, design: Design, ranges: ScoreRanges) -> Scoring:
     center, scale = locate_scores(ranges)
     is_binomial = not model.premium and model.design.specification.family == "binomial"
     shift, square = (value / ranges.row_count for value in ranges.log_exposure_totals)
     spread = 2 * math.sqrt(max(square - shift * shift, 0.0))
+    severity = None
+    if model.premium:
+        is_severity = np.arange(len(model.estimate)) >= len(model.sources[0].parameter_names)
+        offset_index = len(design.variables) - 1 if model.cost_variables else None
+        severity = Severity(model.estimate * is_severity, offset_index)
+    has_dispersion = model.dispersion is not None or model.premium is not None
     return Scoring(
         model.estimate,
         center,
         scale,
-        is_product=model.premium is not None,
-        has_variances=model.dispersion is not None
-        and model.design.specification.family != "poisson",
+        severity,
+        has_variances=has_dispersion and model.design.specification.family != "poisson",
         outcome_bins=(center + shift, math.hypot(scale, spread)) if is_binomial else None,
     )
 

@@ -46,6 +46,7 @@ class PurePremium:
     amount: Input
     claim_count: str
     leak_check: LeakCheck
+    severity_offset: Input | None  # for one claim; the design's offset includes it
 
 
 def multiply_models(
@@ -74,13 +75,13 @@ def multiply_models(
     offset = yield from remove_claim_count(severity, amount, count, selection)
     design = replace(
         merge_terms(frequency, severity, "severity"),
-        # The gaussian family accepts any finite response; `Scoring.is_product` sets the link.
+        # The gaussian family accepts any finite response; `Scoring.severity` sets the link.
         specification=scope.create_in_scope(scope.formula, family="gaussian"),
         roles=_add_severity_roles(roles, offset, amount, count),
     )
     _check_outcomes_are_not_predictors(design, frequency.roles, severity.roles, amount, count)
     yield from check_single_claims(severity.roles, amount, count, selection)
-    return PurePremium(design, amount, count.name, leak_check)
+    return PurePremium(design, amount, count.name, leak_check, offset)
 
 
 def check_links(frequency: Design, severity: Design) -> None:
