@@ -193,9 +193,11 @@ def check_cleanup(events):
         yield from (f"{path} was not removed" for path in event["paths"])
 
 
+CHECKS = [check_outputs, check_output_names, check_cleanup]
+
+
 def find_violations(events):
-    checks = (check_outputs, check_output_names, check_cleanup)
-    return {check.__name__: messages for check in checks if (messages := list(check(events)))}
+    return {check.__name__: messages for check in CHECKS if (messages := list(check(events)))}
 
 
 def summarize_history(events):
