@@ -62,3 +62,9 @@ the other files' floats. So a pass over the kept numeric columns first chooses o
 The import was 1.1 to 1.2 s of each gain. The other changes shortened the pass over all columns from 4.3 to 2.4 s, and the pass for the numeric types takes 0.4 s.
 For a million rows in one process, the Parquet writer took 0.45 s with plain text, 0.35 s with dictionaries, and 0.29 s with larger batches too. Delta encoding of
 integers would save 18% of the bytes, but older readers lack it. A dictionary is reduced to its used labels, or a file would hold those of excluded rows.
+
+## Under faults
+
+Two runs of `python -m tests.history run --scoring --small-limits`, of 150 s on etcd and 200 s on SQLite, had 1,601 jobs. Of those, 904 were complete, 265 cancelled, 347 refused for
+a taken name and 85 for unreachable or unreadable rows. All 952 readings of an output were as promised, and no staged file remained. Only one attempt lost its files, after a leader had
+ended in the middle of step 4. So random faults rarely hit steps 2 to 4, and the scripted tests hold a job there, with a FIFO in place of a manifest.
