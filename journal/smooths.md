@@ -89,8 +89,8 @@ The straight line is better by 6.0 under the documented penalty, so the search i
 
 ## Open
 
-The same tester found two refusals of `te` with one outlier. Both name `clip()`. The first is fixed, and the second has an
-`xfail` test.
+The same tester found two refusals of `te` with one outlier. Both name `clip()`. Both have `xfail` tests, and so has a
+curve with a claim-free outlier.
 
 - `te(z, x)` with one x at 1,000 among values from 0 to 1 was refused as collinear, at a condition number of 1.6e13. Its
   margins are centred over the knots, one of which is the outlier, so the straight column is nearly constant on the other
@@ -102,3 +102,21 @@ The same tester found two refusals of `te` with one outlier. Both name `clip()`.
   with 20.7 degrees of freedom instead of 6.8, where the bound on a step's change of a predictor stays near 10⁶. The
   likely cause is that the outlier's information vanishes with its mean, so that a round's quadratic model no longer
   describes the directions that only this row determines. We did not test that, nor find the true maximum.
+
+With 4,000 rows from 0 to 1 and one outlier, these are the refusals among 6 seeds. The first number is for an outlier with a claim, and the
+second for one without.
+
+| Outlier | 10³ | 10⁴ | 10⁵ | 10⁷ | 10⁹ |
+|---|---|---|---|---|---|
+| `te(age, value)` | 0; 0 | 3; 1 | 3; 1 | 6; 3 | 6; 5 |
+| `s(age) + s(value) + ti(age, value)` | 0; 1 | 0; 1 | 1; 2 | 6; 4 | 6; 6 |
+| `s(value)` | 0; 0 | 0; 1 | 0; 1 | 0; 3 | 0; 4 |
+| `age * value`, without a smooth term | 0; 0 | 0; 0 | 0; 0 | 6; 6 | 6; 6 |
+
+So from 10⁷ on, the limit is that of any product. Below it, the surface at the outlier's value and another age is determined
+only by the roughness of the smoothest curve, and the columns cancel in that direction. Neither option was built:
+
+- Centring the product of the straight columns at the outlier's age should remove that cancellation. It needs a pass and a stored shift, and
+  does nothing for an outlier without claims, which is the usual one.
+- An outer knot short of the outlier would make the fit insensitive to it. That is no longer mgcv's basis, and it guesses
+  what `clip()` lets the user state.

@@ -16,39 +16,9 @@ The table of 40,000 by 10,000 levels has about one row in each occupied cell, so
 completion of the two borders stands for it, and exact scores with Anderson's acceleration remove its error. The price
 is that the standard errors of two factors are estimates, which the result states.
 
-The completion overstates a factor's information by the other's mean leverage h. An independent tester (a model) showed
-that this ruins REML on sparse rows: with 1.6 rows for each postcode, a standard deviation of 0.4 came out as 0.72, and with
-1.1 rows the search diverged. Standard errors are then too small by h/2.
-
-| Option | Outcome |
-|---|---|
-| Refuse by the predicted bias, unless the second factor can be dense | Dropped: it refused 200,000 rows with 20,000 × 1,000 levels |
-| Scale each factor's information by the mean share that the other leaves it | Built. That case takes 0.6 s, and its standard deviations are within 0.03% of exact REML |
-| Solve for those shares within each trial, with Bethe's determinant | Three times as slow, with the same estimates and the same failures |
-| Keep the second factor dense | Built for a dispersion with under two rows for each level, where the corrected search diverges. It is exact, but 1,500 levels take 15 s |
-| Send the sparse cross table | Not built: the factor of a random table is dense, which needs a supernodal solver |
-
-With equal weights and 2 to 10 rows for each level, the corrected standard deviations were within 0.5% of exact REML. Single
-standard errors were within 2%, or 19% under weak shrinkage. Log-normal weights gave up to 38% for single levels, and biased a
-strength by 3% at a share of 0.69. The one run with a share far below that had diverged, so shares below 2/3 are refused.
-The measurements below preceded
-this correction, which applies only if a share is below 0.997.
-
-## Levels that one row determines
-
-An independent tester (a model) found standard errors of 0.14 to 0.5 times the exact ones, for weakly shrunk levels with one or two rows. The shares above are
-averages, and miss a row that alone determines a level of each factor. Its two levels are correlated, and the square of that correlation is the product of the row's two
-shares of their penalized information.
-
-| Option | Verdict |
-|---|---|
-| Sum each level's own loss, Σ w² / (D + K) of the other level, in one more pass | The right repair, and not built |
-| Withhold the levels' errors | Frozen refits, comparisons and verification read them, and the dense errors were also 10% low |
-| **Refuse if the largest shares multiply to more than 0.2** | Chosen. It assumes that the two worst levels meet, so it refuses some fits whose errors are right |
-
-The tester's five cases are now refused. Of 27 sparse cases with deviations of 0.4 to 0.85, the 10 that are still fitted have every error within 0.90 to 1.04 times the exact one.
-Two other finds are open. Deviations of 2 can be refused as `not_converged`, or for a gamma model as too few rows even with 100 for each level. On sparse Poisson rows, the weaker
-factor got 0.34 to 0.57 of the exact REML strength, at a criterion within 0.5 of the best.
+The completion overstates a factor's information by the other's mean leverage h. So on sparse rows its standard errors
+are too small, and its REML is biased: with 1.6 rows for each postcode, a standard deviation of 0.4 came out as 0.72.
+Exact products [correct both](crossed-errors.md).
 
 ## What made the proof usable
 
@@ -65,9 +35,24 @@ for the same reason.
 ## Graphs
 
 A ridge of 10⁻⁶ would have made the intrinsic prior proper, but the intercept's standard error would then depend on that
-constant. The main part has an exact zero sum instead, and each island has a ridge divided by its size. QDLDL factorizes the level
-block, and Takahashi's recursion gives the traces that REML needs. For a grid of 40,000 postcodes with the BYM model, one
-trial of the strengths takes 0.65 s, and 21 trials are 15 of the fit's 21 s. That is the worst remaining gap.
+constant. The main part has an exact zero sum instead, and each island has a ridge divided by its size. QDLDL finds the level
+block's pattern once, and Takahashi's recursion gives the traces that REML needs.
+
+For a grid of 40,000 postcodes with the BYM model, 21 trials of the strengths had been 14 of a frame's 24 s. These figures
+are from a profile of that fit.
+
+| Change | Its own gain |
+|---|---|
+| Keep the ordering, and factorize by supernodes | 0.23 to 0.09 s for each trial |
+| The recursion on a dense block for each supernode | 0.25 to 0.09 s |
+| End a search at steps of 10⁻³ instead of 10⁻⁴ | 21 to 20 trials |
+| Fisher scoring in the variances, before Newton's step in the logs | 20 to 10 trials. One variance was 0, and Newton's steps toward it are below 1 |
+
+A trial now takes 0.34 s: the two kernels, and the solution for the 60 columns of the border. With BLAS on the large
+supernodes it might take half of that, which is a sixth of the fit. The rest is spread over the passes, the checksum and the labels.
+
+`compare` of two such fits visited every factor and term for each of its 100,000 contrasts. It now looks the terms up once for each factor.
+A checksum of the coefficients' text, instead of their values, took 0.31 s instead of 0.39, and was dropped.
 
 Wide fits omit the [Laplace term](smooths.md#the-quadratic-model-is-not-enough), which needs each row's leverage. The
 strengths of smooths then differed by at most 1.4% from those of the dense method.
@@ -85,6 +70,11 @@ and merged levels needed no second implementation.
 
 - A branch-free search for heavy cells was hardly faster than the 24 ns for each row and factor of the plain one. It now
   reads about 100 rows of each level instead. The proof does not depend on which cells it finds.
+
+## Memory
+
+A worker with one core and a cache of 4 MiB fitted 40,000 × 10,000 levels on a million rows. It grew by 203 MiB with 60 dense
+parameters, for which it reserves 315, and by 394 MiB with 230, for which it reserves 834. A test repeats the first case.
 
 ## Measurements
 

@@ -1,0 +1,73 @@
+# Standard errors and strengths of two wide factors
+
+The [completion](wide-factors.md#the-cross-table-is-never-sent) stands for the cross table, and is wrong where levels have
+few rows. An independent tester (a model) found accepted fits with errors 10% to 40% off, and a weak factor at 0.34 to 0.57 of its
+strength. The method is in [the manual](../docs/wide-factors.md#standard-errors-of-two-factors).
+
+## The reference
+
+`tests/support/wide_models.py` inverts the dense information, and takes the exact Newton step of REML from a fit's strengths. Like the dense
+method with credibility alone, it holds the weights fixed, so neither has the [Laplace term](smooths.md#the-quadratic-model-is-not-enough).
+The grid had 14 designs of about 3,000 parameters in 6 families: 1 to 100 rows for each level, Zipf levels, a weak or absent factor, heavy rows,
+policies that repeat, separate groups of levels, parents, and deviations of 2. The tests have a smaller copy.
+
+| Version | Cases | Refused | Beyond 1% in an error, or 0.5% in a strength | Errors over the exact ones |
+|---|---|---|---|---|
+| Average shares and two thresholds | 84 | 25 | 38 | 0.32 to 1.10 |
+| Exact products, on two new seeds and one more design | 180 | 0 | 1 | 0.994 to 1.006 |
+
+That one case is a Tweedie strength 1.1% off, for a weak factor. Where a term has almost no degrees of freedom, its criterion is so flat that
+the sampling error of the dispersion matters: an earlier seed was 6% off.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Scale each factor's information by the mean share that the other leaves it | The earlier method. It is right on average, and not for a single level |
+| Refuse if one row can determine a level of each factor | Also earlier. It refused gamma rows with deviations of 0.4 and Zipf levels |
+| Keep the second factor dense | Also earlier. It is exact, but it sends the table, and took up to 71 s where products take 4 |
+| One pass for each level's Σ w² / (D + K), or Bethe's equations | Not built. They need the squares of cells, and a worker has only some rows of a cell. With 8 rows for each policy, errors were 0.64 of the exact ones, and sums over rows would see an eighth of that loss |
+| Send the sparse table | It is the rows |
+| **Conjugate gradients on exact products, with probes** | Chosen. It assumes nothing about the table, and measures its own error |
+
+The price is exchanges. The sparse cases take 40 to 900 of them, and 0.2 to 4 s on a frame, where the wrong answers took 0.2 s. A gamma model with 40,000 × 10,000
+levels and 200,000 rows takes 3.7 s at deviations of 0.1, and 13 s at 0.4. Large fits take two more passes.
+
+## What the probes needed
+
+- **The completion as a control variate.** Only the difference is sampled, so 16 probes suffice where levels have many rows.
+- **Probes on the smaller factor, without replacement.** A Fourier basis is orthogonal at any size, so sampling ends exactly. Random phases, instead of random
+  signs, broke that orthogonality, and left errors of 2% to 55%.
+- **Solutions for the few remaining levels.** One heavy row would otherwise set the number of probes for all.
+- **A stop rule that knows the longest step.** With separate groups, a residual that looked small left errors of 2%.
+- **A tolerance for traces that follows the criterion's curvature.** A weak factor's strength was 2% off without it.
+- **A mantissa that follows the inflation.** Twelve bits for every reply put one error 1.4% off at deviations of 2.
+
+Two unshrunk factors of 40,000 × 10,000 levels sent 26 MB with the first version of the probes, against a limit of 22.
+Accepting the first solution by the size of its residual saved 3.1 MB, and a lower quantile for the few dense variances 1.1 MB.
+A rounded reply is now compressed even if it keeps more than a third of its size. Before that, a worker sent 14 MB in the `unscaled` case.
+
+## Strengths
+
+Products give the exact gradient, but no determinant, so a line search is not possible. Each round takes one step.
+
+| Step | Outcome |
+|---|---|
+| Newton's, in the log strengths | It approaches a small variance by 0.5 for each round: up to 18 rounds for a weak factor |
+| **Fisher scoring, in the variances** | 5 to 8 rounds for those cases |
+| With the completion's estimate at the new strengths | The gamma family cycled with one row for each level, because its Pearson sum was a step old |
+| **With an exact solution there** | 13 rounds |
+
+Deviations of 2 had another cause. The first search ran on a quadratic model that predicted nine times the whole deviance as its decrease. It
+chose a strength of 0.002, and the correction of the step for each level then ascended. The search now stays where the step changes no row's log information by more than 10,
+and an ascending correction is dropped.
+
+## Open
+
+Exposures that are log-normal with a deviation of 2.5, on 6,000 rows and 1,200 × 1,200 levels, need about 38 iterations for each solution. That is 2,200 exchanges and 9 s
+of CPU time on a frame. The tester measured 76 s on a busy cluster.
+
+| Option | Outcome |
+|---|---|
+| Block conjugate gradients | 4 to 14 iterations for wide batches, but most solutions have one or two columns: 1,780 exchanges and 6.2 s. Dropped |
+| The diagonal of the Schur complement as a preconditioner | 23 iterations instead of 49, on the dense matrix. Not built |
