@@ -29,9 +29,11 @@ class Cases:
         self._generator = random.Random()
 
     def run_commit(self):
-        """A release without deliveries commits by a scan."""
+        """A scan commits a later night, and any night for a release without deliveries."""
         self._client.create_dataset(DATASET, self._arguments.workers, 2)
-        options = self._get_commit_options()
+        options, night = {}, self._arguments.night
+        if hasattr(Client, "run_models"):
+            options = {"delivery_name": f"night-{night}"} if night else self._get_commit_options()
         with self._time_request():
             self._client.commit_dataset(DATASET, **options)
 
@@ -93,8 +95,6 @@ class Cases:
             raise AssertionError("wrong answer")
 
     def _get_commit_options(self):
-        if not hasattr(Client, "run_models"):
-            return {}
         name, paths = f"night-{self._arguments.night}", []
         for index in range(self._arguments.workers):
             paths.append(self._results / "deliveries" / f"{name}-{index}.jsonl")
@@ -105,9 +105,9 @@ class Cases:
 
     def _fit_formula(self, formula):
         client = Client(self._arguments.config, on_notice=lambda _: None)
-        with self._time_request() as documents:
+        with self._time_request() as fits:
             fit = client.fit(DATASET, formula, exposure="exposure")
-            documents.append(fit.document)
+            fits.append(fit)
         return fit
 
     def _run_models(self, options):
@@ -119,11 +119,12 @@ class Cases:
 
     @contextlib.contextmanager
     def _time_request(self):
-        documents, item = [], {"label": self._arguments.label, "start": time.time()}
-        yield documents
+        fits, item = [], {"label": self._arguments.label, "start": time.time()}
+        yield fits
         item["end"] = time.time()
         with (self._results / "cases.jsonl").open("a") as file:
             file.write(f"{json.dumps(item)}\n")
+        documents = [fit.document for fit in fits]
         list(map(self._save_result, documents))
         if self._arguments.clients == 1:
             steps = "".join(f" ({describe_exchanges(document)})" for document in documents)
