@@ -2,7 +2,7 @@
 
 The [completion](wide-factors.md#the-cross-table-is-never-sent) stands for the cross table, and is wrong where levels have
 few rows. An independent tester (a model) found accepted fits with errors 10% to 40% off, and a weak factor at 0.34 to 0.57 of its
-strength. The method is in [the manual](../docs/wide-factors.md#standard-errors-of-two-factors).
+strength. The method is in [the manual](../docs/wide-method.md#standard-errors-of-two-factors).
 
 ## The reference
 

@@ -1,7 +1,7 @@
 # Wide factors
 
 A model had at most 2,000 parameters, because each worker sent a dense Hessian. Postcodes and vehicle models need
-50,000. The method is in [the manual](../docs/wide-factors.md#method). All times are from 4 cores of a shared machine,
+50,000. The method is in [the manual](../docs/wide-method.md). All times are from 4 cores of a shared machine,
 at a load of 35 to 50.
 
 ## One driver

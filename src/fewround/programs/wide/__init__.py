@@ -1,1 +1,1 @@
-"""The fit of a model with wide factors (docs/wide-factors.md)."""
+"""The fit of a model with wide factors (docs/wide-method.md)."""

@@ -1,4 +1,4 @@
-"""The proven distance of a round's estimate from the pooled fit (docs/wide-factors.md).
+"""The proven distance of a round's estimate from the pooled fit (docs/wide-method.md).
 
 It needs a *minorant*: a matrix L and a number c with H + S >= c L at the estimate of some sums.
 """
