@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.manual import Example, describe_difference
+from tests.support.manual import Example, describe_difference, is_same_line
 
 OUTPUT = "Intercept  -2.58874\n500,000 rows\nJob 717ee861485fb21f took 1 round and 0.12 s\n"
 
@@ -31,3 +31,11 @@ def test_equivalent_output_has_no_difference(shown_output):
 )
 def test_other_output_is_a_difference(shown_output):
     assert "page.md" in describe_difference(Example("page.md", "true\n", shown_output, OUTPUT))
+
+
+@pytest.mark.parametrize(
+    ("number", "is_same"), [("3.6e-12", True), ("0", True), ("0.5", False), ("1", False)]
+)
+def test_rounding_error_equals_zero(number, is_same):
+    zero_line, line = "the deviance within 0.", f"the deviance within {number}."
+    assert is_same_line(zero_line, line) == is_same_line(line, zero_line) == is_same

@@ -33,7 +33,8 @@ _VARIABLE_TEXT = re.compile(
     """,
     re.X,
 )
-_FRACTION = re.compile(r"-?\d[\d,]*\.\d+(?:e-?\d+)?|\de-\d+")
+# A rounding error may be exactly 0 in one run, and 3.6e-12 in the next.
+_FRACTION = re.compile(r"-?\d[\d,]*\.\d+(?:e-?\d+)?|\de-\d+|(?<= )0\b(?![.,]\d)")
 
 
 @dataclass
@@ -118,7 +119,8 @@ def is_same_line(shown_line, line):
 
 def is_same_number(shown_number, number):
     """Return whether the numbers agree to 2%, or to the fit's tolerance, or to their last digit."""
-    last_digit = 0 if "e" in shown_number else 10.0 ** -len(shown_number.partition(".")[2])
+    decimals = shown_number.partition(".")[2]
+    last_digit = 10.0 ** -len(decimals) if decimals.isdigit() else 0
     values = (float(text.replace(",", "")) for text in (shown_number, number))
     return math.isclose(*values, rel_tol=0.02, abs_tol=max(0.01, 1.5 * last_digit))
 
