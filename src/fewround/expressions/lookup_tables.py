@@ -8,14 +8,10 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from fewround.columns.text import compose_accents
 from fewround.errors import RefusalError, abbreviate_names
+from fewround.expressions.table_encoding import TableColumn, TableReader
 from fewround.limits import MAXIMUM_KEY_COUNT, MAXIMUM_LABEL_LENGTH, MAXIMUM_TABLE_COLUMN_COUNT
-from fewround.protocol.aggregate import Label
 from fewround.protocol.attachments import unpack_attachment
-
-_decode_columns = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
-_decode_labels = msgspec.json.Decoder(list[Label]).decode
 
 
 class ColumnSummary(NamedTuple):
@@ -29,41 +25,36 @@ class TableSummary(NamedTuple):
     columns: dict[str, ColumnSummary]  # without the keys
 
 
-def read_pairs(digest: str, name: str | None) -> tuple[list[Any], list[Any]]:
-    """Return the keys and the column `name` of a table that `summarize_table` has accepted."""
-    columns = _decode_columns(unpack_attachment(digest))
-    keys = _read_labels(next(iter(columns.values())))
-    return keys, [] if name is None else _read_labels(columns[name])
+def read_column(digest: str, name: str | None = None) -> TableColumn:
+    """Return a column, by default the keys, of a table that `summarize_table` has accepted."""
+    reader = TableReader(unpack_attachment(digest))
+    return reader.read_column(reader.names[0] if name is None else name)
 
 
 @functools.lru_cache(maxsize=256)
 def summarize_table(digest: str, table_name: str) -> TableSummary:
     """Refuse a table that is damaged or too large, or in which a key is repeated or null."""
     try:
-        columns = _decode_columns(unpack_attachment(digest))
+        columns = (reader := TableReader(unpack_attachment(digest))).names
         if not 2 <= len(columns) <= MAXIMUM_TABLE_COLUMN_COUNT:
             raise ValueError(
                 f"it needs a column of keys and 1 to {MAXIMUM_TABLE_COLUMN_COUNT - 1} columns of"
                 f" values, but has {abbreviate_names(map(repr, columns)) or 'no column'}"
             )
         key_name, *names = columns
-        keys = _read_labels(columns[key_name])
+        keys = reader.read_column(key_name)
         _check_keys(key_name, keys)
-        summaries = {name: _summarize_column(keys, _read_labels(columns[name])) for name in names}
+        summaries = {name: _summarize_column(keys, reader.read_column(name)) for name in names}
     except (ValueError, msgspec.DecodeError, RecursionError) as error:
         message = f"Cannot use the table {table_name!r}: {error}."
         raise RefusalError("invalid_model", message, [table_name]) from None
-    return TableSummary(key_name, len(keys), summaries)
+    return TableSummary(key_name, keys.row_count, summaries)
 
 
-def _read_labels(encoded: msgspec.Raw) -> list[Any]:
-    if (text := bytes(encoded)).count(b",") > 8 * MAXIMUM_KEY_COUNT:  # a label may have commas
-        raise ValueError(f"it has more than {MAXIMUM_KEY_COUNT:,} keys")
-    labels = _decode_labels(text)
-    return labels if text.isascii() and b"\\u" not in text else list(map(compose_accents, labels))
-
-
-def _check_keys(name: str, keys: list[Any]) -> None:
+def _check_keys(name: str, column: TableColumn) -> None:
+    if (entries := column.entries).dtype != object and (entries[1:] > entries[:-1]).all():
+        return
+    keys = column.list_labels()
     if not 0 < len(keys) <= MAXIMUM_KEY_COUNT:
         raise ValueError(f"it has {len(keys):,} keys, and needs 1 to {MAXIMUM_KEY_COUNT:,}")
     if None in (distinct := set(keys)):
@@ -82,11 +73,14 @@ def _check_keys(name: str, keys: list[Any]) -> None:
         )
 
 
-def _summarize_column(keys: list[Any], values: list[Any]) -> ColumnSummary:
-    if len(values) != len(keys):
+def _summarize_column(keys: TableColumn, column: TableColumn) -> ColumnSummary:
+    if column.row_count != keys.row_count:
         raise ValueError("its columns have different lengths")
-    if None in values:
-        names = abbreviate_names(map(repr, itertools.compress(keys, (x is None for x in values))))
+    if column.entries.dtype != object:
+        raise ValueError("a column of values has the encoding of keys")
+    if None in (values := column.entries.tolist()):
+        is_null = (value is None for value in column.list_labels())
+        names = abbreviate_names(map(repr, itertools.compress(keys.list_labels(), is_null)))
         problem = f"has no value for the key {names}. Fill it in, or delete the row"
         return ColumnSummary(False, problem)
     return ColumnSummary(isinstance(values[0], str), _find_type_problem(values))

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.lookup_tables import summarize_table
+from fewround.expressions.table_encoding import encode_table
 from fewround.limits import MAXIMUM_ATTACHMENT_BYTES, MAXIMUM_ATTACHMENT_COUNT
 from fewround.model.design.graphs import load_graph
 from fewround.model.design.predictions import (
@@ -49,7 +50,8 @@ def resolve_attachments(
             source = _read_source(subject, content)
             attachments.extend(source.model.attachments or ())
             content = create_component_content(source)
-        attachments.append(pack_attachment(content, subject))
+        encode = encode_table if option == "tables" else msgspec.json.encode
+        attachments.append(pack_attachment(encode(content), subject))
         return attachments[-1].digest
 
     options = {option: getattr(specification, option) or {} for option in ATTACHED_OPTIONS}

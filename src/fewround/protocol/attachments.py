@@ -6,7 +6,6 @@ it for as long as any `Attachment` of that content exists there. See journal/att
 
 import re
 from _thread import allocate_lock  # every command imports this module, and few need `threading`
-from typing import Any
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -28,7 +27,7 @@ _lock = allocate_lock()
 
 class Attachment(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     digest: str
-    content: bytes  # JSON, compressed with Zstandard
+    content: bytes  # JSON or an encoded table, compressed with Zstandard
     description: str = ""  # such as "35,000 keys (3f2a9c01)"; `resolve_attachments` sets it
 
     def __post_init__(self) -> None:
@@ -70,11 +69,10 @@ def find_attachment(digest: str) -> Attachment | None:
     return Attachment(digest, shared.content) if shared else None
 
 
-def pack_attachment(value: Any, subject: str) -> Attachment:
-    """Return `value` as an attachment. `subject`, such as "The table 'zones'", begins a refusal."""
+def pack_attachment(text: bytes, subject: str) -> Attachment:
+    """Return `text` as an attachment. `subject`, such as "The table 'zones'", begins a refusal."""
     import zstandard
 
-    text = msgspec.json.encode(value)
     if len(text) <= MAXIMUM_UNPACKED_ATTACHMENT_BYTES:
         content = bytes(memoryview(zstandard.compress(text)))  # the copy has no spare capacity
         if len(content) <= MAXIMUM_ATTACHMENT_BYTES:
@@ -87,7 +85,7 @@ def pack_attachment(value: Any, subject: str) -> Attachment:
 
 
 def unpack_attachment(digest: str) -> bytes:
-    """Return the JSON text, or raise `ValueError` if it is missing or damaged."""
+    """Return the content, or raise `ValueError` if it is missing or damaged."""
     import zstandard
 
     if (attachment := find_attachment(digest)) is None:

@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fewround.errors import RefusalError, suggest_match
+from fewround.expressions.table_encoding import encode_table
 from fewround.limits import MAXIMUM_KEY_COUNT, MAXIMUM_TABLE_FILE_BYTES
 from fewround.protocol.attachments import Attachment, pack_attachment
 from fewround.tabular.csv_cells import CsvFormat, has_only_matches
@@ -54,7 +55,7 @@ def pack_table(name: str, source: Any) -> Attachment:
     except (ValueError, TypeError, pa.ArrowException) as error:
         message = f"Cannot use the table {name!r}: {error}"
         raise RefusalError("invalid_model", message, [name]) from None
-    return pack_attachment(columns, f"The table {name!r}")
+    return pack_attachment(encode_table(columns), f"The table {name!r}")
 
 
 def _convert_frame(frame: Any) -> pa.Table:

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
-from fewround.expressions.lookup_tables import read_pairs, summarize_table
+from fewround.expressions.lookup_tables import read_column, summarize_table
 from fewround.expressions.lookups import KEY_STATES, create_key_test
 from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
 from fewround.model.design.design import Design, Factor, Roles
@@ -59,7 +59,7 @@ def _create_refusal(factor: Factor, row_count: int) -> RefusalError:
     key_name = summarize_table(digest, name).key_name
     message = (
         f"The table {name!r} matches no row, so all {row_count:,} would take the default. Its keys"
-        f" are in the column {key_name!r}, and begin with {read_pairs(digest, key_name)[0][0]!r}."
+        f" are in the column {key_name!r}, and begin with {read_column(digest).list_labels()[0]!r}."
         f" Spell them as the rows of {factor.name} do or, if they are in another column, write"
         f' {name} = {{file = "...", key = "COLUMN"}} under [tables].'
     )

@@ -8,7 +8,8 @@ from typing import Any
 
 from fewround.columns.operations import MICROSECONDS_PER_DAY, get_values
 from fewround.expressions.interpreter import evaluate_expression
-from fewround.expressions.lookups import list_key_spellings, list_lookup_pairs
+from fewround.expressions.key_index import list_key_spellings
+from fewround.expressions.lookups import list_lookup_pairs
 from fewround.expressions.nodes import Expression, list_columns, reads_attachment
 from fewround.expressions.orders import ORDER_DECLARATIONS
 from fewround.expressions.splines import get_pieces
