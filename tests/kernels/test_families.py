@@ -133,7 +133,7 @@ def test_domain(name, valid_responses):
         ({"family": "poison"}, "Did you mean 'poisson'"),
         ({"family": "gamma", "link": "inverse"}, "has the log link"),
         ({"family": "tweedie"}, "none was given"),
-        ({"family": "tweedie", "power": 2}, "less than 2, but it is 2"),
+        ({"family": "tweedie", "power": 2}, "less than 2, or 'auto', but it is 2"),
         ({"family": "negative_binomial", "shape": 0}, "greater than 0"),
         ({"family": "negative_binomial", "shape": np.nan}, "it is nan"),
         ({"power": 1.5}, "has no power"),
