@@ -107,7 +107,16 @@ class Cases:
         elif case == "fit":
             fit = self.create_client().fit(DATASET, formula, exposure="exposure")
         else:
-            words = "fit", DATASET, formula, "--exposure", "exposure", "--output", output
+            words = (
+                "fit",
+                DATASET,
+                "--formula",
+                formula,
+                "--exposure",
+                "exposure",
+                "--output",
+                output,
+            )
             run_commands(self.cluster, [words])
         end_time = time.time()
         if paths:

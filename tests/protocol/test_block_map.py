@@ -12,7 +12,7 @@ from fewround.protocol.block_columns import BlockColumns
 from fewround.protocol.block_map import Block, BlockMap
 from fewround.store.records import HeldBlock
 
-TEXTS = ["", "a", "line\nbreak", "tab\tand\\", '"quoted"', "é€", "(.*|\0"]
+TEXTS = ["", "a", "line\nbreak", "tab\tand\\", '"quoted"', "é€", "(.*|\0", "a/b", "é/a/b"]
 # Ids with equal first halves, with trailing zero bytes, and at both ends of the range.
 KEYS = [
     f"{half * 2**124:032x}"[:16] + f"{low * 2**56:016x}" for half in (0, 7, 15) for low in range(20)
@@ -65,6 +65,13 @@ def test_versions_and_their_differences_match_dictionaries(monkeypatch, recent_c
             for text in texts
             if text in block.holders[0] or (text in block.path and block.path.startswith(prefix))
         }
+        assert sorted(table.list_path_keys(set(texts))) == sorted(
+            key for key, block in expected.items() if block.path in texts
+        )
+        for minimum in (0, 1):
+            assert table.list_directories(minimum) == {
+                x.path.rpartition("/")[0] for x in expected.values() if x.row_count >= minimum
+            }
         other, known = generator.choice([base, generator.choice(versions)])
         assert list(table.compare_entries(other)) == list(table.compare_entries(other))
         assert sorted(table.compare_entries(other)) == [

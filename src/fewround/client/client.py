@@ -114,9 +114,9 @@ class Client(DatasetMethods, HistoryMethods, ModelMethods, PlacementMethods):
 
     def get_fit(self, job_id: str, *, manifest: ManifestForm = "full") -> Fit:
         """Wait for a submitted fit. Raise `RefusalError` or `RateChangeError`, as `fit` does."""
-        from fewround.client.fit import Fit, require_accepted_result
+        from fewround.client.fit import decode_accepted_fit
 
-        return Fit(require_accepted_result(self.wait(job_id, manifest=manifest)))
+        return decode_accepted_fit(self.wait(job_id, manifest=manifest))
 
     def evaluate(
         self,

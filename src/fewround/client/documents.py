@@ -1,8 +1,9 @@
 """Decoding of result documents, from a coordinator or from a file."""
 
+import gc
 import json
 import os
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -11,6 +12,8 @@ from fewround.errors import RefusalError
 from fewround.protocol.results import FORMAT_VERSION, FitResult, ResultType
 
 REWRITE_HINT = "Write it again with `fewround show JOB --output FILE`."
+
+_Value = TypeVar("_Value")
 
 
 class Header(msgspec.Struct):
@@ -23,6 +26,17 @@ class Header(msgspec.Struct):
     reason: dict[str, Any] | None = None
     error: str | None = None
     commit: dict[str, Any] | None = None
+
+
+def decode_json(content: bytes, value_type: type[_Value]) -> _Value:
+    """Decode without garbage collections, which take three times as long for a full manifest."""
+    if is_enabled := gc.isenabled():
+        gc.disable()
+    try:
+        return msgspec.json.decode(content, type=value_type)
+    finally:
+        if is_enabled:
+            gc.enable()
 
 
 def decode_header(content: bytes, source: str = "The result") -> Header:
@@ -52,7 +66,7 @@ def decode_result(
     if header.kind != kind:
         raise ClientError("invalid_result", f"{job} is of the kind {header.kind!r}, not {kind!r}.")
     try:
-        return msgspec.json.decode(content, type=result_type)
+        return decode_json(content, result_type)
     except ValueError as error:
         message = f"{source} is damaged ({error}). {REWRITE_HINT}"
         raise ClientError("invalid_result", message) from None
@@ -90,7 +104,7 @@ def require_complete_result(content: bytes) -> bytes:
 
 
 def parse_complete_result(content: bytes) -> dict[str, Any]:
-    return msgspec.json.decode(require_complete_result(content), type=dict[str, Any])
+    return decode_json(require_complete_result(content), dict[str, Any])
 
 
 def require_verified_fit(fit: FitResult) -> FitResult:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from fewround.client.documents import (
+    decode_json,
     decode_result,
     read_document,
     require_complete_result,
@@ -17,7 +18,7 @@ from fewround.client.documents import (
 )
 from fewround.client.errors import ClientError
 from fewround.client.frames import Comparison, create_frame
-from fewround.client.refit_text import find_broken_limits
+from fewround.client.refit_text import describe_broken_limits, find_broken_limits
 from fewround.client.summary import format_fit
 from fewround.files import write_atomically
 from fewround.protocol.results import EvaluationResult, FitResult, RecomputationResult, encode_json
@@ -75,7 +76,7 @@ class Fit:
     @cached_property
     def document(self) -> Document:
         """The whole result, with any fields that `result` does not have."""
-        return msgspec.json.decode(self._content, type=Document)
+        return decode_json(self._content, Document)
 
     @property
     def params(self) -> pd.Series[float]:
@@ -260,6 +261,17 @@ def require_accepted_result(content: bytes) -> bytes:
     if message := find_broken_limits(require_complete_result(content)):
         raise RateChangeError(message, Fit(content))
     return content
+
+
+def decode_accepted_fit(content: bytes) -> Fit:
+    """Return `Fit(require_accepted_result(content))`, in half of the passes over `content`."""
+    try:
+        fit = Fit(content)
+    except ClientError:
+        fit = None  # so that a refusal's traceback does not show this error
+    if fit is None or describe_broken_limits(fit.job_id, fit.result.changes):
+        return Fit(require_accepted_result(content))
+    return fit
 
 
 def _decode_evaluation(evaluation: Document) -> EvaluationResult:

@@ -47,6 +47,8 @@ from fewround.store.records import (
 BLOB_PAGE_SIZE = 64
 _RECORD_PAGE_SIZE = 4096
 _MAXIMUM_OPERATION_COUNT = 120  # etcd allows 128 in a transaction, with the head and the fence
+# It takes about 2 ms. In a busy leader, a thread would hold the lock on writes ten times as long.
+_MAXIMUM_INLINE_COMPRESSION_BYTES = 2**19
 _WINDOW_LOG = 27  # 128 MiB: a round's block lists match those of the round before
 
 _Record = TypeVar("_Record")
@@ -326,4 +328,6 @@ async def compress_blob(content: bytes | bytearray, level: int = 3) -> bytes:
         write_checksum=True,
     )
     compressor = zstandard.ZstdCompressor(compression_params=parameters)
+    if len(content) <= _MAXIMUM_INLINE_COMPRESSION_BYTES:
+        return compressor.compress(content)
     return await asyncio.to_thread(compressor.compress, content)

@@ -30,6 +30,7 @@ from fewround.store.records import (
 )
 
 _CACHED_ASSIGNMENT_BYTES = 2**20
+_CACHED_RESULT_BYTES = 2**26
 _UNSAVED_REQUEST_ID = "*"  # stands for the ids that a full store could not save
 
 
@@ -47,6 +48,8 @@ class JobRepository(RecordRepository):
         self._pending_chunks: dict[str, tuple[int, bytes]] = {}  # by job id, with their indices
         # Entries of assignment logs by key, so that a new job's full manifest needs no read.
         self._assignments = LruCache[str, bytes](_CACHED_ASSIGNMENT_BYTES, len)
+        # By job id. A run verifies and exports each result, and the next run starts from it.
+        self._results = LruCache[str, bytes](_CACHED_RESULT_BYTES, len)
 
     async def _read_jobs(self) -> None:
         jobs, attempts, request_ids = await asyncio.gather(
@@ -166,11 +169,12 @@ class JobRepository(RecordRepository):
         unused = (f"{prefix}{job_id}/" for prefix in (SUBMISSION_PREFIX, EXCHANGE_LOG_PREFIX))
         await self._save_status(status, blobs, *unused)
         self._log_states.pop(job_id, None)
+        self._results.put_value(job_id, result)
         for key, entry in entries.items():
             self._assignments.put_value(key, entry)
 
     async def load_result(self, job_id: str) -> bytes:
-        return await self._read_job_blob(RESULT_PREFIX, job_id)
+        return self._results.get_value(job_id) or await self._read_job_blob(RESULT_PREFIX, job_id)
 
     async def load_assignments(self, job: JobStatus) -> list[bytes]:
         """Return the entries of the job's assignment log, up to the last that it uses."""
@@ -196,6 +200,7 @@ class JobRepository(RecordRepository):
             prefixes.append(f"{REQUEST_PREFIX}{job_id}/")
         await self._store.write({}, {}, prefixes)
         del self._jobs[job_id]
+        self._results.pop_value(job_id)
         self._request_ids.pop(job_id, None)
         self._marked_job_ids.discard(job_id)
 

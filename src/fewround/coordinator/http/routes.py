@@ -163,6 +163,8 @@ async def _get_job(request: web.Request, leader: Leader) -> web.Response:
 
 async def _get_result(request: web.Request, leader: Leader) -> web.Response:
     query = read_query(request)
+    if query.manifest == "full":
+        leader.jobs.prepare_full_manifest(request.match_info["job_id"])
     status = await leader.jobs.wait_for_job(request.match_info["job_id"], query.wait)
     if status.status not in FINAL_STATES:
         return create_json_response(status, web.HTTPAccepted.status_code)

@@ -13,7 +13,7 @@ from fewround.coordinator.errors import ApiError
 from fewround.coordinator.jobs.execution import Execution
 from fewround.coordinator.jobs.job_lock import JobLock
 from fewround.coordinator.manifests.assignments import LogHead, prepare_log
-from fewround.coordinator.manifests.block_lists import BlockLists
+from fewround.coordinator.manifests.block_lists import CACHED_BLOCK_COUNT, BlockLists
 from fewround.coordinator.manifests.compact import create_saved_result
 from fewround.coordinator.manifests.documents import abbreviate_status
 from fewround.coordinator.models import records
@@ -22,6 +22,7 @@ from fewround.protocol.api import (
     FINAL_STATES,
     JobStatus,
 )
+from fewround.protocol.datasets import Snapshot
 from fewround.protocol.results import FitResult, ManifestForm, Result
 from fewround.store.audit_lines import audit_write
 from fewround.store.interface import (
@@ -42,7 +43,6 @@ class JobResults:
         self._block_lists = BlockLists()
         self._assignment_lock = JobLock()
         self._assignment_logs: dict[str, tuple[str, LogHead]] = {}  # with its id, by dataset
-        self._latest_result = ("", b"")  # a cache for the request that follows its job
 
     async def save_result(self, status: JobStatus, execution: Execution, result: Result) -> None:
         async with self._assignment_lock.acquire(status.kind):
@@ -75,7 +75,6 @@ class JobResults:
             submitter = canceller.name if canceller else status.submitter
             with audit_job_event("job_finished", status, submitter, code=code):
                 await self._repository.finish_job(status, content, assignments)
-            self._latest_result = (status.job_id, content)
             metrics.FINISHED_JOBS.labels(status.status).inc()
             metrics.JOB_SECONDS.observe(time.time() - status.submitted_at)
             if status.status in ("refused", "failed") and code != "commit_refused":
@@ -86,14 +85,19 @@ class JobResults:
         status = catalog.get_job(self._repository, job_id)
         if status.status not in FINAL_STATES:
             raise ApiError("conflict", f"Job {job_id} has not finished.")
-        saved = self._latest_result[1] if self._latest_result[0] == job_id else None
-        saved = saved or await catalog.load_saved_result(self._repository, job_id)
+        saved = await catalog.load_saved_result(self._repository, job_id)
         if status.status != "complete" or (manifest == "compact" and status.assignment_log):
             return saved
         async with self._rendering_lock.acquire(status.kind):
             return await defer_cancellation(  # its thread uses `_block_lists`
                 catalog.render_result(self._repository, status, saved, manifest, self._block_lists)
             )
+
+    async def prepare_block_list(self, snapshot: Snapshot, kind: str) -> None:
+        """Compute the part of a full manifest that does not depend on the job's replies."""
+        if snapshot.block_count <= CACHED_BLOCK_COUNT:
+            async with self._rendering_lock.acquire(kind):
+                await defer_cancellation(asyncio.to_thread(self._block_lists.load_batch, snapshot))
 
     async def delete_job(self, status: JobStatus, submitter: Submitter, event: str) -> None:
         job_id = status.job_id

@@ -5,6 +5,7 @@ import heapq
 from collections import Counter
 from typing import NamedTuple
 
+from fewround.lru import LruCache
 from fewround.protocol.block_table import sort_blocks
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.results import RemovedBlocks
@@ -12,6 +13,8 @@ from fewround.protocol.saved_fits import SavedFit
 from fewround.store.repository import Repository
 
 _LISTED_PATH_COUNT = 10
+_CACHED_BLOCK_COUNT = 2**16
+_ENTRY_SIZE = 256  # in blocks
 
 
 class FileChanges(NamedTuple):
@@ -19,15 +22,25 @@ class FileChanges(NamedTuple):
     removed_blocks: RemovedBlocks | None = None  # None if no block has left
 
 
-async def compare_with_fit(
-    repository: Repository, previous: SavedFit, snapshot: Snapshot
-) -> FileChanges:
-    """Return how `snapshot` differs from that of `previous`, if the store has that one."""
-    dataset = repository.datasets.get(previous.dataset)
-    if dataset is None or previous.snapshot not in dataset.snapshots:
-        return FileChanges()
-    known = await repository.load_snapshot(previous.dataset, previous.snapshot)
-    return await asyncio.to_thread(_compare_snapshots, known, snapshot)
+class FileComparisons:
+    """The models of a run compare the same two snapshots, so the latest results are kept."""
+
+    def __init__(self, repository: Repository) -> None:
+        self._repository = repository
+        self._changes = LruCache[tuple[str, ...], FileChanges](
+            _CACHED_BLOCK_COUNT, lambda changes: len(changes.new_blocks or ()) + _ENTRY_SIZE
+        )
+
+    async def compare_with_fit(self, previous: SavedFit, snapshot: Snapshot) -> FileChanges:
+        """Return how `snapshot` differs from that of `previous`, if the store has that one."""
+        dataset = self._repository.datasets.get(previous.dataset)
+        if dataset is None or previous.snapshot not in dataset.snapshots:
+            return FileChanges()
+        known = await self._repository.load_snapshot(previous.dataset, previous.snapshot)
+        if (changes := self._changes.get_value(key := (known.digest, snapshot.digest))) is None:
+            changes = await asyncio.to_thread(_compare_snapshots, known, snapshot)
+            self._changes.put_value(key, changes)
+        return changes
 
 
 def _compare_snapshots(known: Snapshot, snapshot: Snapshot) -> FileChanges:

@@ -34,7 +34,7 @@ from fewround.coordinator.jobs.job_submissions import (
 from fewround.coordinator.jobs.levels_cache import LevelsCache
 from fewround.coordinator.jobs.outputs import Outputs
 from fewround.coordinator.jobs.preparations import schedule_preparation
-from fewround.coordinator.jobs.removed_files import compare_with_fit
+from fewround.coordinator.jobs.removed_files import FileComparisons
 from fewround.coordinator.jobs.resumption.exchange_log import ExchangeLog, LogBudget
 from fewround.coordinator.manifests.documents import abbreviate_status, encode_unsuccessful_job
 from fewround.coordinator.models.lineage import Lineage
@@ -60,6 +60,7 @@ from fewround.store.interface import (
 from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
 
+_MANIFEST_DELAY_SECONDS = 0.1  # the job's first tasks are sent before its blocks are listed
 _RESUMPTION_POLL_SECONDS = 0.002
 _RESUMPTION_POLL_COUNT = 100  # it limits the wait for a job that commits or loads a snapshot
 
@@ -91,6 +92,7 @@ class JobService:
         self._create_task = create_task
         self._commits = JobCommits(repository, driver, run_commit)
         self._deferred_comparisons = deferred_comparisons
+        self._comparisons = FileComparisons(repository)
         self._levels = LevelsCache()
         self._log_budget = LogBudget()
         self._equal_jobs = EqualJobs()
@@ -175,6 +177,21 @@ class JobService:
             with suppress(TimeoutError):
                 await asyncio.wait_for(job.finished.wait(), timeout)
         return self.get_status(job_id)
+
+    def prepare_full_manifest(self, job_id: str) -> None:
+        """List the blocks of an unfinished job's snapshot while the workers compute."""
+
+        async def prepare_block_list(job: ActiveJob, kind: str) -> None:
+            while not job.finished.is_set():
+                await asyncio.sleep(_MANIFEST_DELAY_SECONDS)
+                if job.execution:
+                    return await self._results.prepare_block_list(job.execution.snapshot, kind)
+            return None
+
+        job, status = self.active.get(job_id), self._repository.jobs.get(job_id)
+        if job and status and not (job.has_full_reader or job.task.cancelling() or job.task.done()):
+            job.has_full_reader = True
+            self._create_task(prepare_block_list(job, status.kind))
 
     async def cancel_job(self, job_id: str, submitter: Submitter = UNNAMED_SUBMITTER) -> JobStatus:
         """Cancel the job unless it is final, and return its status."""
@@ -304,7 +321,9 @@ class JobService:
         fits, new_blocks = await catalog.load_fits(repository, submission), None
         kind, deliveries, removed_blocks = get_job_kind(submission), {}, None
         if kind.previous_field and (previous := fits.get(kind.previous_field)):
-            new_blocks, removed_blocks = await compare_with_fit(repository, previous, snapshot)
+            new_blocks, removed_blocks = await self._comparisons.compare_with_fit(
+                previous, snapshot
+            )
             if status.model and new_blocks:
                 deliveries = await self.lineage.group_new_blocks(
                     status.dataset, previous.snapshot, snapshot.id

@@ -54,11 +54,15 @@ class BlockLists:
             while batch := list(islice(blocks, _BATCH_SIZE)):
                 yield _create_batch(batch)
             return
+        yield self.load_batch(snapshot)
+
+    def load_batch(self, snapshot: Snapshot) -> BlockBatch:
+        """Return all blocks of `snapshot`, which has at most `CACHED_BLOCK_COUNT`."""
         known = self._lists.get_value(snapshot.dataset)
         if known is None or (whole := _update_batch(*known, snapshot)) is None:
             whole = _create_batch(list(sort_blocks(snapshot.table.iterate_blocks())))
         self._lists.put_value(snapshot.dataset, (snapshot, whole))
-        yield whole
+        return whole
 
     def list_checkpoint_ids(self, snapshot: Snapshot) -> Ids:
         if (ids := self._ids.get_value((snapshot.dataset, snapshot.id))) is None:

@@ -57,8 +57,8 @@ from fewround.store.records import DatasetRecord, HeldBlock
 
 # The index is merged and saved after the jobs that follow a commit.
 _IDLE_POLL_SECONDS = 0.25
-_IDLE_POLL_COUNT = 12  # for later jobs
-_MAXIMUM_POLL_COUNT = 240  # for those that are open at the first poll
+_IDLE_POLL_COUNT = 2
+_MAXIMUM_POLL_COUNT = 120
 
 logger = structlog.get_logger()
 
@@ -291,13 +291,10 @@ class HashSampleCollector:
         return task
 
     async def _save_when_idle(self, driver: Driver, dataset: str) -> None:
-        await asyncio.sleep(_IDLE_POLL_SECONDS)
-        first_job_ids = set(driver.core.jobs)
-        for index in range(_MAXIMUM_POLL_COUNT if first_job_ids else 0):
-            is_idle = not driver.core.jobs
-            has_ended = index >= _IDLE_POLL_COUNT and first_job_ids.isdisjoint(driver.core.jobs)
-            await asyncio.sleep(_IDLE_POLL_SECONDS)  # for the last result's verdict and download
-            if is_idle or has_ended:
+        idle_count = 0  # of consecutive polls. A result's verdict and download follow its job
+        for _ in range(_MAXIMUM_POLL_COUNT):
+            await asyncio.sleep(_IDLE_POLL_SECONDS)
+            if (idle_count := 0 if driver.core.jobs else idle_count + 1) == _IDLE_POLL_COUNT:
                 break
         await self._cache.save_index(dataset)
 
