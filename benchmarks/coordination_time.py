@@ -95,9 +95,10 @@ class Cases:
         return paths
 
     def time_case(self, case):
-        """Return the Unix times of the request's start and end."""
+        """Return the Unix times of the request's start and end, and the leader's CPU seconds."""
         output, results = self.directory / "result.json", self.directory / "results"
         paths = self.write_delivery() if case in ("night", "run-command") else []
+        start_cpu_seconds = sum(self.cluster.leader.cpu_times()[:2])
         formula, start_time = self.create_formula(), time.time()
         if case == "night":
             self.create_client().run_models(DATASET, delivery=paths)
@@ -118,7 +119,7 @@ class Cases:
                 output,
             )
             run_commands(self.cluster, [words])
-        end_time = time.time()
+        end_time, cpu_seconds = time.time(), sum(self.cluster.leader.cpu_times()[:2])
         if paths:
             names = (f"model-{index}" for index in range(self.model_count))
             documents = [x.document for x in map(self.create_client().get_model_fit, names)]
@@ -126,7 +127,7 @@ class Cases:
             documents = [fit.document if case == "fit" else json.loads(output.read_bytes())]
         if {item["manifest"]["snapshot_row_count"] for item in documents} != {self.row_count}:
             raise AssertionError(f"expected {self.row_count} rows in each result")
-        return start_time, end_time
+        return start_time, end_time, cpu_seconds - start_cpu_seconds
 
 
 def divide_time(events, start_time, end_time):
@@ -167,9 +168,10 @@ def main():
             rows = []
             for _ in range(arguments.repeats + 1):
                 wait_for_idle_coordinators(cluster)
-                interval = cases.time_case(case)
+                *interval, cpu_seconds = cases.time_case(case)
                 time.sleep(0.3)  # the leader writes its trace periodically
                 rows.append(divide_time(cluster.read_events(*interval), *interval))
+                rows[-1]["leader's CPU"] = cpu_seconds
             columns = {key: [row[key] for row in rows[1:]] for key in rows[0]}
             figures = (
                 f"{key} {statistics.median(values):.3f} s (worst {max(values):.3f})"

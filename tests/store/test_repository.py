@@ -242,6 +242,7 @@ async def test_corrupt_or_missing_chunk_is_an_error(tmp_path):
         key, chunk = next(iter((await read_entries(store, "results/corrupt/")).items()))
         changed = chunk[:5000] + bytes([chunk[5000] ^ 1]) + chunk[5001:]
         await store.write(store.leadership_number, {key: changed}, ["results/truncated/000011"])
+    async with open_repository(SqliteStore(tmp_path)) as repository:  # without cached results
         for job_id in repository.jobs:
             with pytest.raises(StoreFormatError, match="corrupt"):
                 await repository.load_result(job_id)

@@ -30,11 +30,11 @@ def audit_write(event: str, **fields: object) -> Iterator[None]:
         PENDING_LINE.reset(token)
 
 
-def copy_pending_line() -> AuditLine | None:
-    return dict(line) if (line := PENDING_LINE.get()) else None
-
-
 def log_pending_line() -> None:
-    if line := PENDING_LINE.get():
+    log_line(PENDING_LINE.get())
+
+
+def log_line(line: AuditLine | None) -> None:
+    if line:
         audit_logger.info(**line)
         line.clear()  # the write's task and its caller share this object

@@ -12,7 +12,7 @@ import zstandard
 from msgspec.structs import replace
 
 from fewround.protocol.datasets import StoreRevision
-from fewround.store.audit_lines import AuditLine, audit_logger, copy_pending_line, log_pending_line
+from fewround.store.audit_lines import PENDING_LINE, AuditLine, audit_logger, log_line
 from fewround.store.entries import (
     MAXIMUM_INLINE_BYTES,
     decode_head,
@@ -74,8 +74,8 @@ class FencedStore:
             raise StoreFormatError(
                 "A restore of this store was interrupted. Run `fewround store restore` again."
             )
-        if previous.audit_line:
-            audit_logger.info(**previous.audit_line, is_replayed=True)
+        for line in filter(None, (previous.audit_line, *previous.further_audit_lines)):
+            audit_logger.info(**line, is_replayed=True)
         head = replace(previous, term_id=secrets.token_hex(8), epoch=previous.epoch + 1)
         # From now on an earlier release refuses the store, whose new fields it would drop.
         fenced_store = cls(store, replace(head, format_version=STORE_FORMAT_VERSION))
@@ -157,6 +157,7 @@ class FencedStore:
         deleted_prefixes: Sequence[str] = (),
         *,
         use_reserve: bool = False,
+        further_audit_lines: Iterable[AuditLine | None] = (),
     ) -> None:
         """Write `records` and new `blobs` (compressed, by prefix). Calls must not overlap.
 
@@ -166,14 +167,15 @@ class FencedStore:
 
         Exchange logs never make a write fail: a full store deletes them all, and tries again.
         """
+        lines = list(filter(None, (PENDING_LINE.get(), *further_audit_lines)))
         try:
-            await self._write_entries(records, blobs, deleted_prefixes, use_reserve)
+            await self._write_entries(records, blobs, deleted_prefixes, use_reserve, lines)
         except StoreFullError:
             if _has_exchange_log(blobs) or not await self.has_entries(EXCHANGE_LOG_PREFIX):
                 raise
             await self._write_transaction({}, [EXCHANGE_LOG_PREFIX], use_reserve=True)
             self.log_eviction_count += 1
-            await self._write_entries(records, blobs, deleted_prefixes, use_reserve)
+            await self._write_entries(records, blobs, deleted_prefixes, use_reserve, lines)
 
     async def has_entries(self, prefix: str) -> bool:
         async for _ in self._store.iterate_range(prefix, get_prefix_stop(prefix), 1):
@@ -186,6 +188,7 @@ class FencedStore:
         blobs: Mapping[str, bytes],
         deleted_prefixes: Sequence[str],
         use_reserve: bool,
+        audit_lines: Sequence[AuditLine],
     ) -> None:
         values, overflow = _encode_records(records)
         is_log = _has_exchange_log(blobs)
@@ -206,12 +209,13 @@ class FencedStore:
                 [*deletions, *unused[:free_count]],
                 staged_prefixes=tuple(unused[free_count:]),
                 use_reserve=use_reserve,
-                audit_line=copy_pending_line(),
+                audit_lines=list(map(dict, audit_lines)),
             )
         except StoreFullError:
             await self._delete_staged_blobs()
             raise
-        log_pending_line()  # before the next write replaces it in the head
+        for line in audit_lines:  # before the next write replaces them in the head
+            log_line(line)
         for key in replaced:
             del self._overflow_prefixes[key]
         self._overflow_prefixes |= index_overflow_prefixes(overflow)
@@ -232,14 +236,15 @@ class FencedStore:
         *,
         staged_prefixes: tuple[str, ...] = (),
         use_reserve: bool = False,
-        audit_line: AuditLine | None = None,
+        audit_lines: Sequence[AuditLine] = (),
     ) -> None:
         head = replace(
             self.head,
             revision=self.head.revision + 1,
             staged_prefixes=staged_prefixes,
             written_at=time.time(),
-            audit_line=audit_line,
+            audit_line=next(iter(audit_lines), None),
+            further_audit_lines=tuple(audit_lines[1:]),
         )
         values = values | {HEAD_KEY: encode_head(head)}
         await self._store.write(self._number, values, deleted_prefixes, use_reserve=use_reserve)

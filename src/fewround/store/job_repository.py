@@ -2,6 +2,8 @@
 
 import asyncio
 from collections.abc import Mapping
+from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 
 import msgspec
@@ -9,8 +11,10 @@ from msgspec.structs import replace
 
 from fewround.lru import LruCache
 from fewround.protocol.api import FINAL_STATES, AnySubmission, JobStatus
+from fewround.store.audit_lines import PENDING_LINE, AuditLine
 from fewround.store.fenced_store import FencedStore, compress_blob
 from fewround.store.interface import (
+    MAXIMUM_WRITE_BYTES,
     ConflictError,
     StoreFormatError,
     StoreFullError,
@@ -31,7 +35,21 @@ from fewround.store.records import (
 
 _CACHED_ASSIGNMENT_BYTES = 2**20
 _CACHED_RESULT_BYTES = 2**26
+_MAXIMUM_SHARED_JOB_COUNT = 32  # in one write, which has two keys for each
+_MAXIMUM_SHARED_BYTES = MAXIMUM_WRITE_BYTES * 3 // 4  # of their submissions
 _UNSAVED_REQUEST_ID = "*"  # stands for the ids that a full store could not save
+
+
+@dataclass(eq=False, slots=True)
+class _NewJob:
+    status: JobStatus
+    submission: AnySubmission
+    audit_line: AuditLine | None
+    blob: bytes = b""
+
+    async def compress_submission(self) -> bytes:
+        self.blob = self.blob or await compress_blob(msgspec.json.encode(self.submission))
+        return self.blob
 
 
 class JobRepository(RecordRepository):
@@ -41,6 +59,7 @@ class JobRepository(RecordRepository):
         super().__init__(store)
         self.attempts = AttemptRecord()
         self._jobs: dict[str, JobStatus] = {}
+        self._new_jobs: list[_NewJob] = []  # those whose `save_job` waits for the lock
         self._request_ids: dict[str, set[str]] = {}  # by job id, besides that of its status
         self._marked_job_ids: set[str] = set()  # given `_UNSAVED_REQUEST_ID` in this leadership
         # By job id, the store's `log_eviction_count` when its log was last seen, and its length.
@@ -67,16 +86,48 @@ class JobRepository(RecordRepository):
     def jobs(self) -> Mapping[str, JobStatus]:
         return self._jobs
 
-    @serialize_write
     async def save_job(self, status: JobStatus, submission: AnySubmission) -> None:
-        """Save an unfinished job. A job that has finished in the meantime stays as it is."""
-        if self._is_final(status.job_id):
+        """Save an unfinished job. A job that has finished in the meantime stays as it is.
+
+        New jobs that wait for the store together share a write, as do those of a run.
+        """
+        job = _NewJob(replace(status, progress=None), submission, PENDING_LINE.get())
+        self._new_jobs.append(job)
+        await self._write_new_jobs(job)
+
+    @serialize_write
+    async def _write_new_jobs(self, first: _NewJob) -> None:
+        if first not in self._new_jobs:  # an earlier call has saved it
             return
-        blobs = {}
-        if status.job_id not in self._jobs:
-            content = msgspec.json.encode(submission)
-            blobs[f"{SUBMISSION_PREFIX}{status.job_id}/"] = await compress_blob(content)
-        await self._save_status(status, blobs)
+        self._new_jobs.remove(first)
+        if first.status.job_id in self._jobs:
+            if not self._is_final(first.status.job_id):
+                await self._save_status(first.status, {})
+            return
+        jobs, byte_count = {first.status.job_id: first}, len(await first.compress_submission())
+        for job in self._new_jobs[: _MAXIMUM_SHARED_JOB_COUNT - 1]:
+            job_id, byte_count = (
+                job.status.job_id,
+                byte_count + len(await job.compress_submission()),
+            )
+            if byte_count > _MAXIMUM_SHARED_BYTES or job_id in jobs or job_id in self._jobs:
+                break
+            jobs[job.status.job_id] = job
+        if others := list(jobs.values())[1:]:
+            with suppress(StoreFullError):  # a smaller write may fit
+                await self._write_submissions(first, others)
+                del self._new_jobs[: len(others)]
+                return
+        await self._write_submissions(first, [])
+
+    async def _write_submissions(self, first: _NewJob, others: list[_NewJob]) -> None:
+        jobs = {job.status.job_id: job for job in (first, *others)}
+        await self._store.write(
+            {f"{JOB_PREFIX}{key}/": job.status for key, job in jobs.items()},
+            {f"{SUBMISSION_PREFIX}{key}/": job.blob for key, job in jobs.items()},
+            further_audit_lines=[job.audit_line for job in others],
+        )
+        self._jobs |= {key: job.status for key, job in jobs.items()}
 
     def has_request_id(self, job: JobStatus, request_id: str) -> bool:
         """Return whether a submission with `request_id` has returned `job`."""

@@ -76,6 +76,7 @@ class Head(Struct, frozen=True, kw_only=True):
     written_at: float = 0.0
     newer_node: str = ""  # a node that has seen a later state, until the store is confirmed
     audit_line: dict[str, Any] | None = None  # of the last write; see `audit_lines`
+    further_audit_lines: tuple[dict[str, Any], ...] = ()  # of a write that saves several jobs
 
 
 class AttemptRecord(Struct, frozen=True, kw_only=True):

@@ -56,6 +56,7 @@ async def test_connection_that_closes_within_the_body_is_no_internal_error():
     request = Mock(
         app={COORDINATOR: Mock()}, query={}, read=AsyncMock(side_effect=ConnectionResetError)
     )
+    request.clone.return_value = request
     with pytest.raises(ApiError) as raised:
         await require_leader(Mock(query=()), Access.CURRENT)(request)
     assert raised.value.code == "invalid_request"

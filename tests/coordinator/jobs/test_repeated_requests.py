@@ -249,6 +249,14 @@ async def test_unsaved_request_id_never_restarts_a_cancelled_job(tmp_path):
 
 
 @run_in_event_loop
+async def test_concurrent_submissions_have_one_job_for_each_key(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        submissions = (replace(REFIT, idempotency_key=key) for key in "abab")
+        jobs = await asyncio.gather(*map(leader.jobs.submit_job, submissions))
+        assert [job.job_id for job in jobs] == list(leader.repository.jobs) * 2
+
+
+@run_in_event_loop
 async def test_duplicate_submission_does_not_restart_a_cancelled_job(tmp_path):
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         submission = replace(REFIT, request_id=REQUEST_ID)

@@ -1,9 +1,10 @@
 """The acceptance of jobs: idempotency keys, quotas, and the durable submission."""
 
+import asyncio
 import secrets
 import time
 from collections.abc import Awaitable, Callable
-from typing import Protocol, cast
+from typing import NamedTuple, Protocol, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -43,6 +44,14 @@ _UNSUCCESSFUL_STATES = FINAL_STATES - {"complete"}
 RunCommit = Callable[[str, CommitRequest, str | None, OnCandidate], Awaitable[CommitOutcome]]
 
 
+class _UnsavedJob(NamedTuple):
+    """A job that has passed all checks. It holds its key and its quota until its write ends."""
+
+    status: JobStatus
+    usage: JobUsage
+    has_ended: asyncio.Event
+
+
 class ActiveJobs(Protocol):
     """What a submission needs from the service that runs the unfinished jobs."""
 
@@ -74,6 +83,7 @@ class JobSubmissions:
         self._active_jobs = active_jobs
         self._submission_check = SubmissionCheck(repository, driver)
         self._submission_lock = JobLock()
+        self._unsaved_jobs: dict[str, _UnsavedJob] = {}  # by job id
         # The order of the jobs depends on the clocks of earlier leaders, so it only breaks ties.
         jobs = sorted(
             repository.jobs.values(), key=lambda job: job.status not in _UNSUCCESSFUL_STATES
@@ -95,6 +105,9 @@ class JobSubmissions:
         refused = await self._find_repeated_refusal(submission, submitter)
         check = await self._check_submission(submission, submitter)
         async with self._submission_lock.acquire(get_job_kind(submission).name):
+            for other in list(self._unsaved_jobs.values()) if submission.idempotency_key else ():
+                if other.status.idempotency_key == submission.idempotency_key:
+                    await other.has_ended.wait()
             check = await self._submission_check.update_result(submission.dataset, check)
             dataset = catalog.get_dataset(self._repository, submission.dataset)
             snapshot_id = catalog.resolve_snapshot(dataset, submission.snapshot)
@@ -126,17 +139,24 @@ class JobSubmissions:
             if (formula := get_formula(submission)) is not None:
                 status = replace(status, formula=formula[:_MAXIMUM_STATUS_FORMULA_LENGTH])
             usage = measure_usage(status, submission)
-            check_quotas(usage, self._active_jobs.list_usages(), MAXIMUM_UNFINISHED_JOB_COUNT)
+            usages = self._active_jobs.list_usages() + [
+                x.usage for x in self._unsaved_jobs.values()
+            ]
+            check_quotas(usage, usages, MAXIMUM_UNFINISHED_JOB_COUNT)
             if check.refusal:
                 status = replace(status, status="refused", reason=check.refusal)
                 await self._results.save_final_status(status, encode_unsuccessful_job(status, None))
                 self._job_ids_by_key[_get_scoped_key(status)] = status.job_id
                 return self._active_jobs.get_status(status.job_id)
+            self._unsaved_jobs[status.job_id] = _UnsavedJob(status, usage, asyncio.Event())
+        try:  # without the lock, so that the next submissions can share one write
             with audit_job_event("job_accepted", status, submitter.name):
                 await self._repository.save_job(status, submission)
             self._job_ids_by_key[_get_scoped_key(status)] = status.job_id
             self._active_jobs.start_accepted_job(status, submission, usage, check.scanned_workers)
             return status
+        finally:
+            self._unsaved_jobs.pop(status.job_id).has_ended.set()
 
     def release_key(self, deleted: JobStatus) -> None:
         """Free the idempotency key of the `deleted` job, unless a later job has it."""

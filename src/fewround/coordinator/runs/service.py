@@ -41,6 +41,7 @@ from fewround.store.repository import Repository
 MAXIMUM_UNFINISHED_RUN_COUNT = 32  # of one dataset, so that its backlog stops no other's night
 # An early job counts as running while it waits for the commit, and more would fill the admission.
 _MAXIMUM_EARLY_JOB_COUNT = 4
+_MAXIMUM_SHARED_RESULT_COUNT = 30  # that join another's write
 _POLL_SECONDS = 0.25
 _FULL_STORE_RETRY_SECONDS = 1.0
 _LEADERSHIP_CODES = ("not_leader", "store_behind", "starting")
@@ -67,12 +68,16 @@ class _VerifiedFit:
     byte_count: int
 
 
+_Fits = Sequence[ModelResult | _VerifiedFit]  # of the models that publish all or none
+
+
 @dataclass(slots=True)
 class _ActiveRun:
     record: RunRecord
     early_jobs: dict[str, _EarlyJob]  # by model
     job_ids: dict[str, str] = field(default_factory=dict)
     results: dict[str, ModelResult] = field(default_factory=dict)  # those that are saved
+    unsaved: list[_Fits] = field(default_factory=list)  # those that wait for the models' lock
     expired_results: dict[str, ModelResult] = field(default_factory=dict)  # of its delivery
     saved: defaultdict[str, asyncio.Event] = field(
         default_factory=lambda: defaultdict(asyncio.Event)
@@ -462,34 +467,60 @@ class RunService:
             return decisions.create_result(fit.plan.model, target, status="failed", message=message)
         return replace(result, byte_count=fit.byte_count)
 
-    async def _save_results(
-        self, run: _ActiveRun, fits: Sequence[ModelResult | _VerifiedFit]
-    ) -> None:
-        repository, target = self._repository, run.record.target
-        async with self.models.lock:
-            self._check_serving()
-            results = [await self._judge_fit(fit, target) for fit in fits]
-            existing = [
-                records.find_result(repository, item.model, target.delivery)
-                or run.expired_results.get(item.model)
-                for item in results
-            ]
-            results = decisions.merge_results(existing, results, time.time())
-            pairs = zip(results, existing, strict=True)
-            changed = [
-                new
-                for new, existing in pairs
-                if new is not existing and not (existing and existing.status == "published")
-            ]
-            saved, finished = run.results | {result.model: result for result in results}, None
-            if len(saved) == len(names := run.record.request.models):
-                finished = replace(run.record, results=tuple(saved[name] for name in names))
-            if changed or finished:
-                await records.save_results(repository, changed, finished_run=finished)
-            run.results = saved
+    async def _save_results(self, run: _ActiveRun, fits: _Fits) -> None:
+        """Judge and save `fits`, in one write with the run's other results that wait for the lock.
+
+        A verdict depends on earlier ones only through their holds and acceptances, so the first
+        result with either ends the write.
+        """
+        run.unsaved.append(fits)
+        try:
+            async with self.models.lock:
+                self._check_serving()
+                if _get_model_name(fits[0]) in run.results:
+                    return
+                saved, changed = dict(run.results), list[ModelResult]()
+                others = [
+                    x for x in run.unsaved if x is not fits and _get_model_name(x[0]) not in saved
+                ]
+                for group in [fits, *others[:_MAXIMUM_SHARED_RESULT_COUNT]]:
+                    results, group_changes = await self._judge_fits(run, group)
+                    saved |= {result.model: result for result in results}
+                    changed += group_changes
+                    if any(x.status != "published" or x.accepted_deliveries for x in results):
+                        break
+                finished = None
+                if len(saved) == len(names := run.record.request.models):
+                    finished = replace(run.record, results=tuple(saved[name] for name in names))
+                if changed or finished:
+                    await records.save_results(self._repository, changed, finished_run=finished)
+                run.results = saved
+        finally:
+            run.unsaved[:] = (other for other in run.unsaved if other is not fits)
         for result in changed:
             fields = {key: getattr(result, key) for key in ("model", "delivery", "job_id")}
             audit_logger.info(f"result_{result.status}", submitter=run.record.submitter, **fields)
+
+    async def _judge_fits(
+        self, run: _ActiveRun, fits: _Fits
+    ) -> tuple[list[ModelResult], list[ModelResult]]:
+        """Return the results of models that publish all or none, and those that must be written."""
+        target = run.record.target
+        results = [await self._judge_fit(fit, target) for fit in fits]
+        existing = [
+            records.find_result(self._repository, item.model, target.delivery)
+            or run.expired_results.get(item.model)
+            for item in results
+        ]
+        results = decisions.merge_results(existing, results, time.time())
+        pairs = zip(results, existing, strict=True)
+        return results, [
+            new for new, old in pairs if new is not old and not (old and old.status == "published")
+        ]
+
+
+def _get_model_name(fit: ModelResult | _VerifiedFit) -> str:
+    return fit.model if isinstance(fit, ModelResult) else fit.plan.model.name
 
 
 def _log_internal_error(model: str, error: Exception) -> str:
