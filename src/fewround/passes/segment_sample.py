@@ -12,7 +12,13 @@ from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.passes.contract import SegmentSelection
 from fewround.passes.merged_rows import CountedBatch, has_sparse_input, iterate_encoded_rows
 from fewround.passes.pilot.drawn_rows import compute_seed
-from fewround.passes.pilot.sampling import Sample, Sampler, Sampling, compute_minimum_interval
+from fewround.passes.pilot.sampling import (
+    MINIMUM_SEGMENT_SHARE,
+    Sample,
+    Sampler,
+    Sampling,
+    compute_minimum_interval,
+)
 from fewround.passes.sparse_rows import (
     clear_sparse_columns,
     has_columns,
@@ -58,15 +64,17 @@ def draw_segment_sample(
     if drawn_interval > 1 and 0 < selected_count < _MINIMUM_SELECTED_ROW_COUNT * drawn_interval:
         return None
     sampler = Sampler(design, sampling, row_count)
+    share = min(max(selected_count / sampling.segment_task_row_count, MINIMUM_SEGMENT_SHARE), 1.0)
+    drawn_count = share * sampling.segment_row_count
     interval = max(
         min(sampling.interval, row_count / sampling.minimum_row_count),
-        selected_count / sampling.segment_row_count,
+        selected_count / drawn_count,
         drawn_interval,
         compute_minimum_interval(design, sampling, row_count),
     )
     event_count: float = sum(map(count_sparse_rows, (item.segment for item in selections), names))
     event_count *= selected_count / sum(item.segment.row_count for item in selections)
-    event_interval = round_interval(min(event_count / sampling.segment_row_count, interval))
+    event_interval = round_interval(min(event_count / drawn_count, interval))
 
     def add_rows(rows: CountedBatch, are_events: bool = False) -> None:
         for batch, encoded, intervals in iterate_encoded_rows(design, [rows]):

@@ -36,6 +36,7 @@ from fewround.protocol.rows import Column
 from fewround.segments.format import SegmentHints
 
 MAXIMUM_SAMPLE_BYTES = 160 * 2**20
+MINIMUM_SEGMENT_SHARE = 1 / 4
 # Events and the tails of many products can each add as many rows as are drawn, and the slices
 # and matrices of such a design take two thirds of a core's memory.
 _WIDE_DESIGN_FACTOR = 10
@@ -62,6 +63,8 @@ class Sampling(Struct, frozen=True, kw_only=True):
     minimum_row_count: int
     subsample_count: int  # rows are assigned at random to this many sub-blocks
     segment_row_count: int = 2**20  # about the most rows, and events, that a task draws of segments
+    # A task with fewer selected rows draws that much less, but at least `MINIMUM_SEGMENT_SHARE`.
+    segment_task_row_count: int = 1
 
 
 @dataclass(frozen=True, slots=True)

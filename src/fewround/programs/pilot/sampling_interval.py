@@ -26,6 +26,8 @@ _MAXIMUM_INTERVAL = 128
 # The rows, and the events, that a task draws of its segments if their exact score follows: at
 # least this many, and for each parameter.
 _SEGMENT_ROW_COUNT, _SEGMENT_ROWS_PER_PARAMETER = 2**16, 512
+# Smaller tasks share one such sample: its cost would exceed what it can save of their first round.
+_SEGMENT_TASK_ROW_COUNT = 50_000_000
 # A pooled sample of this many rows is enough to certify in the second round.
 _TWO_ROUND_SAMPLE_ROW_COUNT = 200_000
 # The variance of an unsampled pilot around the pooled estimate, in squared standard errors.
@@ -69,7 +71,9 @@ def limit_segment_rows(sampling: Sampling, design: Design) -> Sampling:
             _SEGMENT_ROWS_PER_PARAMETER * len(design.parameter_names), _SEGMENT_ROW_COUNT
         )
         return structs.replace(
-            sampling, segment_row_count=min(row_count, sampling.segment_row_count)
+            sampling,
+            segment_row_count=min(row_count, sampling.segment_row_count),
+            segment_task_row_count=min(sampling.pooled_row_count, _SEGMENT_TASK_ROW_COUNT),
         )
     return sampling
 
