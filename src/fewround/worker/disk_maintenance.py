@@ -37,7 +37,7 @@ class DiskMaintenance:
     async def _enforce_quota(self) -> NoReturn:
         while True:
             if await asyncio.to_thread(self._store.shrink_to_quota):
-                await self._segments.refresh_catalog()  # a mapped file keeps its space
+                await self._segments.refresh_catalog()  # an open file keeps its space
             await asyncio.sleep(_CHECK_SECONDS)
 
     async def _follow_removals(self) -> NoReturn:

@@ -3,7 +3,6 @@
 import asyncio
 import os
 import sys
-import threading
 import time
 from collections import defaultdict
 from collections.abc import Hashable, Sequence, Set
@@ -38,7 +37,7 @@ from fewround.worker.read_timeout import READ_TIMEOUT_SECONDS, wait_for_reader
 from fewround.worker.segment_packer import SCRATCH_SECONDS, SegmentPacker
 from fewround.worker.segments.cache import SegmentCache
 from fewround.worker.segments.records import SegmentRecord
-from fewround.worker.segments.task_memory import TaskMemory
+from fewround.worker.segments.task_memory import MemoryLock, TaskMemory
 from fewround.worker.segments.task_segments import TaskSegments
 from fewround.worker.task_rows import TaskRows
 
@@ -71,7 +70,7 @@ class TaskRunner:
         self._segments = SegmentCache(reader, settings.create_store())
         self._packer = SegmentPacker(self._segments, settings.build_bytes)
         self._queue = CoreQueue()
-        self._memory_lock = threading.Lock()  # of `TaskMemory`
+        self._memory_lock = MemoryLock()
         # Paused tasks keep their threads, so with a limit the first entry could have none.
         self._executor = ThreadPoolExecutor(sys.maxsize)
         # By job id and row ranges.
@@ -235,7 +234,7 @@ class TaskRunner:
         """Return the result and its `Contribution.saved_row_count`."""
         entry, wait_for_core = rows.entry, rows.check_interrupt
         lock = None if request.is_idle_work else self._memory_lock
-        memory = TaskMemory(lock, entry.check_cancellation)
+        memory = TaskMemory(lock, entry)
 
         def check_interrupt() -> None:
             may_pause = request.waits_for_core and not memory.has_lock

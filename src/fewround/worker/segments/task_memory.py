@@ -4,7 +4,10 @@ import threading
 from collections.abc import Callable, Hashable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from contextvars import ContextVar
+from dataclasses import dataclass, field
 from typing import Any
+
+from fewround.worker.priority import QueueEntry
 
 _KEPT_BYTES = 2**25  # apart from the latest item
 _POLL_SECONDS = 0.02
@@ -13,16 +16,20 @@ _POLL_SECONDS = 0.02
 DiskGuard = Callable[[], AbstractContextManager[None]]
 
 
-class TaskMemory:
+@dataclass(slots=True)
+class MemoryLock:
     """One job's task at a time may hold large items, so that paused tasks do not add up theirs."""
 
-    def __init__(
-        self, lock: "threading.Lock | None", check_cancellation: Callable[[], None]
-    ) -> None:
+    lock: threading.Lock = field(default_factory=threading.Lock)
+    holder: QueueEntry | None = None
+
+
+class TaskMemory:
+    def __init__(self, lock: MemoryLock | None, entry: QueueEntry) -> None:
         """`lock` is that of the core. A build has none, since its memory includes one item."""
         self.guard: DiskGuard
         self.has_lock = False  # the task must not pause while this is True
-        self._lock, self._check_cancellation = lock, check_cancellation
+        self._lock, self._entry = lock, entry
         self._items: dict[Hashable, tuple[Any, int]] = {}  # with their bytes, oldest first
 
     @contextmanager
@@ -35,19 +42,27 @@ class TaskMemory:
             _CURRENT.reset(token)
             self._items.clear()
             if self._lock and self.has_lock:
-                self._lock.release()
+                self._lock.lock.release()
 
     def load_item(self, key: Hashable, byte_count: int, read_item: Callable[[], Any]) -> Any:
         if key not in self._items:
             while sum(size for _, size in self._items.values()) > _KEPT_BYTES:
                 del self._items[next(iter(self._items))]
             if self._lock and not self.has_lock and byte_count > _KEPT_BYTES:
-                with self.guard():
-                    while not self._lock.acquire(timeout=_POLL_SECONDS):
-                        self._check_cancellation()
-                    self.has_lock = True
+                self._acquire_lock(self._lock)
             self._items[key] = read_item(), byte_count
         return self._items[key][0]
+
+    def _acquire_lock(self, lock: MemoryLock) -> None:
+        """The timeout of a read applies only while a cancelled holder is stuck in its own."""
+        while not self.has_lock:
+            with self.guard():
+                while not (is_acquired := lock.lock.acquire(timeout=_POLL_SECONDS)):
+                    self._entry.check_cancellation()
+                    if not (lock.holder and lock.holder.is_cancelled):
+                        break
+                self.has_lock = is_acquired
+        lock.holder = self._entry
 
 
 _CURRENT = ContextVar[TaskMemory]("task_memory")
