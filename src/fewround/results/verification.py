@@ -320,11 +320,11 @@ def check_stored_sums(result: FitResult) -> Iterator[str]:
     design = load_refitted_model(result)[0]
     loaded = manifest.refit.basis and load_basis(design, manifest.refit.basis)
     if not loaded:
-        yield "The last round used recomputed sums, but the manifest has no basis for its design."
+        yield "The last round used stored sums, but the manifest has no basis for its design."
         return
     estimate = convert_to_working(design, np.array(last.estimate))
     if not np.abs(loaded[1].compute_displacement(loaded[0], estimate)).max() <= _ESTIMATE_TOLERANCE:
-        yield "The last round's estimate is not that of its recomputed sums."
+        yield "The last round's estimate is not that of its stored sums."
 
 
 def _check_reads(manifest: FitManifest, entry: ExchangeEntry) -> Iterator[str]:
@@ -332,7 +332,7 @@ def _check_reads(manifest: FitManifest, entry: ExchangeEntry) -> Iterator[str]:
     if indices is None and row_count is None:
         return
     if manifest.refit is None:
-        yield "it used recomputed sums, which only a refit may."
+        yield "it used stored sums, which only a refit may."
     if manifest.is_compact and (indices, row_count) == (None, manifest.snapshot_row_count):
         return
     if indices is None or row_count is None:
