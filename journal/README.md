@@ -111,6 +111,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Columns on disk, and a commit that keeps its columns](columns-on-disk.md) | Superseded by [Fewer caches, and one store](derived-store.md), except for a commit that packs no segment |
 | [Packed segments: their format and their builder](packed-segments.md) | Current |
 | [The life of a segment in a worker](segment-lifecycle.md) | Current |
+| [What a night costs a worker](night-cost.md) | Current |
 | [Fewer caches, and one store](derived-store.md) | Current |
 | [Row layouts](row-layouts.md) | Superseded by [Packed segments](packed-segments.md) |
 | [One decode for each fit, and one for concurrent fits](one-decode.md) | Current, except that [Binding and the pilot from segments](segment-pilot.md) replaces the stored samples and statistics |

@@ -118,6 +118,26 @@ Memory is not the limit: reading the same 8,192 slots again saves 3% to 16%. Omi
 
 So the next gain is fewer cells per slot, which needs parts that divide the partitions instead of the files.
 
+## A second look at the instructions
+
+Sampling the instruction pointer put 60% of a monthly round into the loop of the loss, whose 24 codes of histories were spilled to the stack, and 16% into the table of pairs.
+These are ratios of a round's time, as medians of 15 alternating passes in one process. The monthly book has 7.2 million slots and the independent one 25.
+
+| Change | Monthly | Independent | Verdict |
+|---|---|---|---|
+| The histories are looked up one array at a time | 0.96 | 1.00 | Kept |
+| `exp` from a table of 16 in two registers, a series of degree 7 and `vscalefpd`, with AVX-512 | 0.90 | 0.95 | Kept |
+| Both | 0.92 to 0.94 | 0.95 | |
+| … and no flush of the table of both inner groups | 0.89 | 0.92 | Kept, as a count of its own: a call adds to one of its rows only once for each piece of a cell |
+| … and a prefetch 1,536 slots ahead instead of 512 | 0.81 | 0.86 | Kept, at 1,024 |
+| The first three and a prefetch of the table of pairs | 0.87 | 0.91 | No gain |
+| The first three without that table | 0.73 | 0.75 | A bound |
+| The first three without memory traffic for the floats | 0.83 | 0.86 | A bound |
+| The first two, and loops of their own for the weights and for `exp` | 0.89 to 0.97 | 0.96 to 1.06 | No gain, although the samples pile up in the chain of `exp` |
+
+A round now takes about 4.5 ns per monthly slot and 3.1 per independent one on a loaded core, or 25% and 36% of the roofline above. The rest is look-ups and updates, which
+are scalar: 24 and 16 for each vector of slots and of cells, and 24 additions to memory.
+
 ## What failed
 
 | Attempt | Result |

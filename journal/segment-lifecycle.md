@@ -33,7 +33,7 @@ The coordinator uses the same function to keep a series on one worker. A wrong g
 | A builder that stays open across tasks | Not built. A cancelled or released step would leave it with rows of no task. Instead, a step of a commit is one whole segment |
 
 Several cores each pack a contiguous share of the series. If one series exceeds a share and its files have several row groups, each core takes the same
-fraction of every file. Any core can map any segment, so a restart with other cores keeps them all.
+fraction of every file. Any core can open any segment, so a restart with other cores keeps them all.
 
 Files with other columns or types go into other segments. Without that, a column that was added in month 21 ended a segment twice in each cohort.
 
@@ -42,7 +42,8 @@ Files with other columns or types go into other segments. Without that, a column
 | Rows | When | Why |
 |---|---|---|
 | A large delivery | In the commit, from its decode | The first fit fell from 1.5 to 0.26 at 50 million rows, and from 72 to 1.2 at 400 million |
-| A night | After its first job, from the columns that the commit cached | The main job does not wait for the builder |
+| A night's new rows | After its first job, from the columns that the commit cached | The main job does not wait for the builder |
+| A night's late claims | In the commit, or else before the refit's round | See [the cost of a night](night-cost.md) |
 | A night for eight or more responses | In the commit | Its columns did not fit in the cache, so 50 models decoded them repeatedly. At 400 million rows two nights took 34 and 46 instead of 44 and 47, in one run each whose fits were not checked |
 | A dataset with a key | After its first job | Its commit decodes only the key |
 | Rows beyond the column cache, without a segment | Before the job's first pass | A fit would decode them three times |
@@ -127,6 +128,10 @@ scanned a replica's million in every pass. Borrowed rows without a segment are p
 
 ## Memory
 
-Mapped segments count against the column cache. A builder gets the cache's free space and 384 MiB. With a fixed 1 GiB, the second night at 400 million rows peaked at 3.9 GiB.
+Resident segments count against the column cache, and are admitted part by part. A dataset's own segments never displace each other, and always displace borrowed ones. At first a takeover
+counted as a use, so on [100 machines](where-time-goes.md) replicas displaced own rows in memory, and could not be evicted from the disk for an hour.
+A refit from stored sums may open no segment, so the idle work also renews the times of the own ones on disk.
+
+A builder gets the cache's free space and 384 MiB. With a fixed 1 GiB, the second night at 400 million rows peaked at 3.9 GiB.
 A finished builder kept 350 MB in reference cycles, which a worker seldom collects, so a build now ends with a collection.
 The peak at 400 million rows is now 2.83 to 2.89 GiB, in the first commit.

@@ -78,4 +78,4 @@ One heavy-tailed fit from files took a third read, and two from segments. The st
 The stored samples, the statistics of each batch, the stored levels and the cache of joined samples are gone. A task still keeps each batch's drawn rows in memory
 for rows without a segment, since that saves one of three decodes.
 
-Robust errors of a frequency model, an estimated shape, the diagnosis, and the likelihood of a response that is positive without a claim still read the files.
+Robust errors of a binomial or a nearly collinear model, an estimated shape, the diagnosis, and the likelihood of a response that is positive without a claim still read the files.
