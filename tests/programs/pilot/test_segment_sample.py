@@ -101,6 +101,32 @@ def test_sparse_sample_estimates_the_sums(options):
     assert not source.file_row_count
 
 
+@pytest.mark.parametrize(("task_count", "expected_share"), [(2, 1 / 2), (4, 1 / 4), (64, 1 / 4)])
+def test_small_task_draws_its_share_of_a_sample(task_count, expected_share):
+    sources, segment = create_book()
+    source = SegmentedSource(sources, [segment])
+    model = ModelSpecification(formula="exposure ~ age")
+    design = run_program(bind_design(model), sources).design
+    selections, _ = source.split_rows(lambda selection: True)
+
+    def count_drawn_rows(task_row_count):
+        sampling = Sampling(
+            interval=1,
+            pooled_row_count=task_row_count,
+            minimum_row_count=1,
+            subsample_count=1,
+            segment_row_count=source.row_count // 16,
+            segment_task_row_count=task_row_count,
+        )
+        sample = segment_sample.draw_segment_sample(design, sampling, selections, lambda: None)
+        (subsample,) = sample.subsamples
+        assert subsample.batch.weights.values.sum() == pytest.approx(source.row_count, rel=0.1)
+        return subsample.batch.row_count
+
+    share = count_drawn_rows(task_count * source.row_count) / count_drawn_rows(source.row_count)
+    assert share == pytest.approx(expected_share, rel=0.2)
+
+
 @pytest.mark.parametrize("is_sparse_table", [False, True])
 def test_rare_and_extreme_rows_are_drawn_more_often(is_sparse_table):
     sources, segment = create_book()
