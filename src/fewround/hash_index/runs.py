@@ -150,7 +150,15 @@ class HashRun:
             bits = words.take(_locate_words(hashes[chunk], self.maximum_hash, len(words)))
             may_occur[chunk] = bits & masks[chunk] == masks[chunk]
         indices = np.flatnonzero(may_occur)
-        return indices, *locate_values(self.entries.hashes, hashes[indices])
+        known, values = self.entries.hashes, hashes[indices]
+        if not len(known):
+            return indices, *locate_values(known, values)
+        # Nearly every hash occurs at most once, and then needs no second search.
+        starts = known.searchsorted(values)
+        sizes = (known.take(starts, mode="clip") == values).astype(np.int64)
+        repeated = np.flatnonzero(known.take(starts + 1, mode="clip") == values)
+        sizes[repeated] = known.searchsorted(values[repeated], "right") - starts[repeated]
+        return indices, starts, sizes
 
     def remove_blocks(self, indices: Indices, maximum_hash: int) -> "HashRun":
         """Return the run without the blocks at `indices` and the hashes above `maximum_hash`."""

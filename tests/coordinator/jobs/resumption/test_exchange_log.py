@@ -243,3 +243,8 @@ async def test_logs_stop_at_the_quota_and_yield_their_space_to_a_result(tmp_path
             assert await repository.load_result("other") == result
             assert not await repository.extend_exchange_log("job", 1, b"a chunk after a gap")
             assert await read_entries(store, EXCHANGE_LOG_PREFIX) == {}
+
+
+def test_digest_accepts_a_quorum_share_that_numpy_has_computed():
+    exchanges = (Exchange("summary", Request(), quorum_share=x) for x in (0.8, np.float64(0.8)))
+    assert len({entries.compute_exchange_digest(exchange, "") for exchange in exchanges}) == 1

@@ -62,7 +62,7 @@ class SavedLog:
 
 def compute_exchange_digest(exchange: Exchange, token_digest: str) -> str:
     """Return a digest of all that determines the reply. `token_digest` is `Token.digest`."""
-    scope = exchange.accepts_quorum, exchange.quorum_share, exchange.block_ids
+    scope = exchange.accepts_quorum, float(exchange.quorum_share), exchange.block_ids
     fields = token_digest, *scope, exchange.new_block_ids
     return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(fields, order="deterministic"))
 
