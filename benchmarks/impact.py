@@ -19,6 +19,7 @@ from support import (
 from fewround import Client
 
 SHORT_FORMULA = "claim_count ~ C(cover) + C(region) + vehicle_age"
+TWO_WAY_TABLE = "cover:vehicle_age"
 
 
 def measure_formula(client, formula, repeat_count):
@@ -29,7 +30,8 @@ def measure_formula(client, formula, repeat_count):
         "no baseline": {},
         "fit, cap": {"baseline": old, "cap": 0.1},
         "rebased column, cap": {"baseline": "vehicle_value", "rebase": True, "cap": 0.1},
-        "fit, cap, two-way table": {"baseline": old, "cap": 0.1, "by": "cover:vehicle_age"},
+        "no baseline, two-way table": {"by": TWO_WAY_TABLE},
+        "fit, cap, two-way table": {"baseline": old, "cap": 0.1, "by": TWO_WAY_TABLE},
     }
     seconds = {name: [] for name in cases}
     for _ in range(repeat_count + 1):  # the first run loads the columns
@@ -44,7 +46,8 @@ def measure_formula(client, formula, repeat_count):
                 assert abs(impact["change"]) < 1e-9
     print(f"{formula.count('+') + 1} terms")
     for name, values in seconds.items():
-        ratio = statistics.median(values[1:]) / statistics.median(seconds["no baseline"][1:])
+        plain = seconds["no baseline, two-way table" if "by" in cases[name] else "no baseline"]
+        ratio = statistics.median(values[1:]) / statistics.median(plain[1:])
         print(f"  {name}: {describe_seconds(values[1:])}, ratio {ratio:.2f}")
 
 
