@@ -24,16 +24,19 @@ from fewround.protocol.rows import Batch, Column
 _ROUNDING = 1e-7  # relative; a limit that was stored as float32 is still within the range
 
 
+def tabulate_effects(design: Design, coefficients: FloatArray) -> tuple[Design, list[FloatArray]]:
+    """Return `design` with a level for unseen labels, and the effect of each term in its cells."""
+    estimate = convert_to_working(design, coefficients)
+    extended = reduce(add_average_level, find_open_factors(design), design)
+    return extended, [tabulate_term(extended, term) @ estimate for term in extended.terms]
+
+
 class Predictor:
     """The model's filter, response and weights are unused."""
 
     def __init__(self, design: Design, coefficients: FloatArray) -> None:
-        estimate = convert_to_working(design, coefficients)
         self.open_indices = find_open_factors(design)
-        self._extended = reduce(add_average_level, self.open_indices, design)
-        self._effects = [
-            tabulate_term(self._extended, term) @ estimate for term in self._extended.terms
-        ]
+        self._extended, self._effects = tabulate_effects(design, coefficients)
         self.fallback_row_counts = Counter(  # of all the batches so far
             {
                 factor.name: 0

@@ -7,10 +7,9 @@ import numpy as np
 from msgspec.structs import replace
 from scipy.linalg import block_diag
 
-from fewround.expressions.nodes import Expression
-from fewround.model.design.design import Design, Input
+from fewround.model.design.design import Design
 from fewround.model.design.saved import load_model
-from fewround.programs.review.merged_designs import merge_terms
+from fewround.programs.review.merged_designs import add_offsets, merge_terms
 from fewround.programs.review.pure_premium import check_links
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
@@ -40,7 +39,9 @@ def multiply_fits(frequency: FitResult, severity: FitResult) -> FitResult:
         splines=first.splines | splines,
         polynomials=second.polynomials | first.polynomials,
         roles=replace(
-            first.roles, offset=_add_offsets(first, second), column_types=tuple(types.items())
+            first.roles,
+            offset=add_offsets(first.roles.offset, second.roles.offset),
+            column_types=tuple(types.items()),
         ),
     )
     product = copy.copy(frequency)
@@ -64,14 +65,6 @@ def _remove_term_options(design: Design) -> Design:
     """Wide and smooth terms of two designs would not be valid together."""
     terms = (replace(term, wide=None, smoothing=None) for term in design.terms)
     return replace(design, terms=tuple(terms))
-
-
-def _add_offsets(frequency: Design, severity: Design) -> Input | None:
-    first, second = frequency.roles.offset, severity.roles.offset
-    if not (first and second):
-        return first or second
-    total = Expression("add", (first.expression, second.expression))
-    return Input(f"{first.name} + {second.name}", total)
 
 
 def _compute_root(fit: FitResult) -> FloatArray | None:

@@ -91,6 +91,13 @@ class Variable(Struct, frozen=True, kw_only=True):
     multiplier: float = 1.0
 
 
+def create_unscaled_variable(item: Input) -> Variable:
+    """Return a variable without a term or a range, through which a pass reads `item`."""
+    return Variable(
+        name=item.name, minimum=0.0, maximum=0.0, center=0.0, scale=1.0, expression=item.expression
+    )
+
+
 class Smoothing(Struct, frozen=True):
     """The coefficient b of a smooth term's column has the penalty Σ strength roughness b² / 2."""
 

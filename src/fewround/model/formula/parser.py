@@ -48,7 +48,8 @@ from fewround.model.formula.penalty_syntax import (
     combine_credibilities,
     read_credibility,
 )
-from fewround.model.formula.references import bind_references, check_exposure_is_not_predicted
+from fewround.model.formula.predicted_exposures import check_exposure_is_not_predicted
+from fewround.model.formula.references import bind_references
 from fewround.model.formula.smooth_syntax import SMOOTH_FUNCTIONS, Smooth, parse_smooth
 from fewround.model.formula.spline_syntax import parse_spline
 from fewround.model.formula.term_algebra import Operand, OperandTerm, expand_formula

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fewround.columns.operations import get_float_values
 from fewround.expressions.nodes import Expression, create_column, create_constant
-from fewround.model.design.design import Design, Variable
+from fewround.model.design.design import Design, Input, create_unscaled_variable
 from fewround.model.design.encoding import Encoder, limit_batch_rows
 from fewround.passes.contract import ColumnRequest
 from fewround.protocol.aggregate import FloatArray, Label
@@ -70,7 +70,7 @@ class ColumnMeansRequest(ColumnRequest[ColumnSums], frozen=True, dict=True):
     def _create_encoder(self) -> Encoder:
         """Its variables are each column with zeros for nulls, and the indicator of those nulls."""
         variables = [
-            Variable(name=name, minimum=0, maximum=0, center=0, scale=1, expression=expression)
+            create_unscaled_variable(Input(name, expression))
             for name in self._bounds
             for expression in (
                 Expression("fillna", (create_column(name), create_constant(0))),

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fewround.columns.text import match_unicode_forms
 from fewround.limits import DEFAULT_MAX_DELIVERY_RATIO
 from fewround.model.design.column_types import adapt_column_types, add_column_types
-from fewround.model.design.design import Design, Factor, Variable
+from fewround.model.design.design import Design, Factor, Input, create_unscaled_variable
 from fewround.model.design.rebinding import rebind_attachments
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import find_intercept
@@ -190,7 +190,7 @@ def _load_models(previous: SavedFit, fit: FitResult) -> Steps[tuple[FittedModel,
     roles = adapt_column_types(roles, dict(source.column_types))
     design, index = replace(earlier.design, roles=roles), None
     if multiplier := (yield from find_response_multiplier(earlier.design.roles, source)):
-        variable = Variable(name="", minimum=0, maximum=0, center=0, scale=1, expression=multiplier)
+        variable = create_unscaled_variable(Input("", multiplier))
         design, index = (
             replace(design, variables=(*design.variables, variable)),
             len(design.variables),

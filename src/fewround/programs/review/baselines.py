@@ -9,12 +9,11 @@ from fewround.errors import RefusalError
 from fewround.expressions.conditions import are_disjoint, split_conjunction
 from fewround.expressions.nodes import list_columns, list_summands
 from fewround.model.design.column_types import copy_column_types
-from fewround.model.design.design import Design, Input, Roles, Variable
+from fewround.model.design.design import Design, Input, Roles, Variable, create_unscaled_variable
 from fewround.model.formula.parser import parse_where
 from fewround.passes.review.impact import Baseline
 from fewround.programs.review.leaks import check_common_types
 from fewround.programs.review.merged_designs import (
-    create_variables,
     merge_column_types,
     merge_terms,
 )
@@ -51,7 +50,7 @@ def bind_column_baseline(
     unit = unit or _get_prediction_unit(model)
     divisors = _list_divisors(model, unit)
     baseline = Baseline(offset_index=len(design.variables), unit=_convert_unit(model, unit))
-    return BoundBaseline(design, create_variables([column]), baseline, unit, divisors)
+    return BoundBaseline(design, (create_unscaled_variable(column),), baseline, unit, divisors)
 
 
 def bind_fit_baseline(
@@ -91,7 +90,8 @@ def bind_fit_baseline(
         is_like_prediction=is_like_prediction,
     )
     is_held_out = all(_excludes_rows(source.roles, model) for source in other.sources)
-    return BoundBaseline(design, create_variables(inputs), baseline, unit, divisors, is_held_out)
+    variables = tuple(map(create_unscaled_variable, inputs))
+    return BoundBaseline(design, variables, baseline, unit, divisors, is_held_out)
 
 
 def _get_prediction_unit(model: EvaluatedModel) -> BaselineUnit:

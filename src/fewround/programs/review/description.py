@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fewround.columns.operations import TIME_KINDS, convert_to_labels
 from fewround.expressions.nodes import list_columns, resolve_alternatives
-from fewround.model.design.design import Design, Input, Roles, Variable
+from fewround.model.design.design import Design, Input, Roles, create_unscaled_variable
 from fewround.model.design.selection import list_role_inputs
 from fewround.model.formula.parser import parse_factor, parse_model, parse_where
 from fewround.passes.group_totals import GroupTotalsRequest
@@ -66,12 +66,7 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
     )
     where = roles.where.name if roles.where else None
     bandings, categorical = yield from choose_groupings(design, where, axis_names)
-    responses = tuple(
-        Variable(
-            name=x.name, minimum=0.0, maximum=0.0, center=0.0, scale=1.0, expression=x.expression
-        )
-        for x in others
-    )
+    responses = tuple(map(create_unscaled_variable, others))
     bound = yield from rebind_design(replace(design, variables=responses), where, categorical)
     design = replace(bound.design, variables=tuple(item.variable for item in bandings))
     axes = {item.name: Axis(index, item.levels) for index, item in enumerate(design.factors)}

@@ -1,11 +1,10 @@
 """One design that encodes rows for two fitted models."""
 
-from collections.abc import Iterable
-
 from msgspec.structs import replace
 
+from fewround.expressions.nodes import Expression
 from fewround.model.design.column_types import add_column_types
-from fewround.model.design.design import Design, Factor, Input, Roles, Variable
+from fewround.model.design.design import Design, Factor, Input, Roles
 from fewround.model.design.selection import ColumnPlan
 from fewround.programs.binding.column_types import bind_raw_times
 from fewround.programs.review.leaks import check_common_types
@@ -56,13 +55,11 @@ def split_terms(merged: Design, first: Design) -> tuple[Design, Design]:
     )
 
 
-def create_variables(inputs: Iterable[Input | None]) -> tuple[Variable, ...]:
-    """Return variables without a term, through which a pass reads `inputs`."""
-    return tuple(
-        Variable(name=x.name, minimum=0, maximum=0, center=0, scale=1, expression=x.expression)
-        for x in inputs
-        if x
-    )
+def add_offsets(first: Input | None, second: Input | None) -> Input | None:
+    if not (first and second):
+        return first or second
+    total = Expression("add", (first.expression, second.expression))
+    return Input(f"{first.name} + {second.name}", total)
 
 
 def merge_column_types(first: Design, second: Design) -> Steps[Roles]:

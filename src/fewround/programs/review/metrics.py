@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fewround.expressions.nodes import list_columns
 from fewround.model.average_levels import AVERAGE_LEVEL, find_open_factors
-from fewround.model.design.design import Design, Input, Variable
+from fewround.model.design.design import Design, Input, Variable, create_unscaled_variable
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.upgrade.rewriter import inherit_condition
 from fewround.model.families.families import get_family
@@ -25,7 +25,6 @@ from fewround.programs.review.groupings import (
     choose_all_groupings,
     plan_tables,
 )
-from fewround.programs.review.merged_designs import create_variables
 from fewround.programs.review.metric_groups import (
     compute_auc,
     compute_gini,
@@ -72,7 +71,8 @@ class EvaluatedModel:
     @property
     def cost_variables(self) -> tuple[Variable, ...]:
         """They must be the last variables of the design that `create_scoring` gets."""
-        return create_variables([self.premium.severity_offset] if self.premium else [])
+        offset = self.premium.severity_offset if self.premium else None
+        return (create_unscaled_variable(offset),) if offset else ()
 
     @property
     def response(self) -> Input:

@@ -15,7 +15,7 @@ from fewround.programs.review.leaks import (
     is_same_data,
     refuse_different_data,
 )
-from fewround.programs.review.merged_designs import merge_column_types, merge_terms
+from fewround.programs.review.merged_designs import add_offsets, merge_column_types, merge_terms
 from fewround.programs.review.premium_roles import (
     check_single_claims,
     complete_roles,
@@ -102,10 +102,9 @@ def _add_severity_roles(roles: Roles, offset: Input | None, amount: Input, count
     is_claim_free = create_call("equal", count.expression, 0)
     is_absent = create_call("and", create_call("isnull", amount.expression), is_claim_free)
     filled = create_call("where", create_call("fillna", is_absent, False), 0, amount.expression)
-    if roles.offset and offset:
-        total = create_call("add", roles.offset.expression, offset.expression)
-        offset = Input(f"{roles.offset.name} + {offset.name}", total)
-    return replace(roles, response=Input(amount.name, filled), offset=offset or roles.offset)
+    return replace(
+        roles, response=Input(amount.name, filled), offset=add_offsets(roles.offset, offset)
+    )
 
 
 def _check_outcomes_are_not_predictors(

@@ -13,7 +13,15 @@ from fewround.expressions.nodes import list_columns
 from fewround.expressions.syntax import refuse_text
 from fewround.limits import MAXIMUM_PARAMETER_COUNT
 from fewround.model.design.column_types import add_column_types
-from fewround.model.design.design import Design, Factor, Input, Roles, Term, Variable
+from fewround.model.design.design import (
+    Design,
+    Factor,
+    Input,
+    Roles,
+    Term,
+    Variable,
+    create_unscaled_variable,
+)
 from fewround.model.formula.combinations import PENALTIES
 from fewround.model.formula.consistency import check_response_is_not_predictor
 from fewround.model.formula.parser import Component, FormulaTerm, ParsedModel, parse_model
@@ -187,14 +195,7 @@ def _create_variable(plan: VariablePlan, operands: BoundOperands) -> Variable:
     means = ((numbers[x.expression].mean if x.expression in numbers else 0.0) for x in plan.powers)
     factors = ((mean - x.shift) ** x.exponent for mean, x in zip(means, plan.powers, strict=True))
     center = plan.multiplier * math.prod(factors) if plan.is_centered else 0.0
-    return Variable(
-        name=item.name,
-        minimum=0.0,
-        maximum=0.0,
-        center=center,
-        scale=1.0,
-        expression=item.expression,
-    )
+    return replace(create_unscaled_variable(item), center=center)
 
 
 def extend_design(design: Design, candidates: Sequence[Candidate]) -> Design:

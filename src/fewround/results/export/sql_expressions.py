@@ -1,5 +1,6 @@
 """Translation of expressions to SQL. Each case mirrors an operator of `expressions.operators`."""
 
+import functools
 import itertools
 import math
 from collections.abc import Callable, Mapping, Sequence
@@ -204,6 +205,7 @@ def _look_up_value(query: Query, key: Value, node: Expression) -> Value:
     keys, values = list_lookup_pairs(node, key.kind == "number")
     is_text = isinstance(values[0], str)
 
+    @functools.cache
     def format_result(result: Any) -> str:
         return format_text(result) if is_text else format_number(float(result))
 

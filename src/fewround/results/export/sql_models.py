@@ -12,15 +12,13 @@ from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, iterate_nodes, list_constants
 from fewround.expressions.operands import EvaluationError
 from fewround.expressions.splines import create_spline_expression, get_pieces
-from fewround.model.average_levels import add_average_level, find_open_factors
 from fewround.model.design.column_types import adapt_column_types
 from fewround.model.design.design import Design, Factor, Input
-from fewround.model.design.design_matrix import tabulate_term
 from fewround.model.design.predictions import load_component
-from fewround.model.design.saved import convert_to_working
 from fewround.model.design.selection import MAXIMUM_MAGNITUDE
 from fewround.model.families.binomial_links import MILLS_SCALE, fit_mills_ratio
 from fewround.model.families.families import get_family
+from fewround.model.scoring import tabulate_effects
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.schema import ColumnType
 from fewround.results.export.sql_arithmetic import format_function
@@ -88,14 +86,12 @@ class ModelTranslator:
 
 def translate_model(query: Query, design: Design, coefficients: FloatArray) -> str:
     """Return a reference to each row's mean, as `Scorer` computes it."""
-    model, estimate = ModelTranslator(query, design), convert_to_working(design, coefficients)
-    extended = design
-    for index in find_open_factors(design):
-        extended = add_average_level(extended, index)
+    model = ModelTranslator(query, design)
+    extended, tables = tabulate_effects(design, coefficients)
     effects: _Effects = {}
-    for term in extended.terms:
+    for term, table in zip(extended.terms, tables, strict=True):
         key = term.factor_indices, term.variable_index
-        effects[key] = effects.get(key, 0) + tabulate_term(extended, term) @ estimate
+        effects[key] = effects.get(key, 0) + table
     summands = list(_merge_splines(model, design, effects))
     use_counts = Counter(index for indices, _ in effects for index in indices)
     sizes = [len(factor.levels) for factor in extended.factors]
