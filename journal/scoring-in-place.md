@@ -63,6 +63,12 @@ The import was 1.1 to 1.2 s of each gain. The other changes shortened the pass o
 For a million rows in one process, the Parquet writer took 0.45 s with plain text, 0.35 s with dictionaries, and 0.29 s with larger batches too. Delta encoding of
 integers would save 18% of the bytes, but older readers lack it. A dictionary is reduced to its used labels, or a file would hold those of excluded rows.
 
+## Finds of an independent tester (a model)
+
+`--overwrite` replaced a user's copy of an output, because the copy had its manifest. The manifest now names its directory, and a directory with any other file is refused.
+It also waited forever for a worker that had been replaced. A retirement is the user's statement that the worker is gone, so another job's record no longer counts it.
+A job still waits for its own workers.
+
 ## Under faults
 
 Two runs of `python -m tests.history run --scoring --small-limits`, of 150 s on etcd and 200 s on SQLite, had 1,601 jobs. Of those, 904 were complete, 265 cancelled, 347 refused for

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 from pathlib import Path
 
 import pytest
@@ -95,6 +96,16 @@ def test_output_of_an_unnamed_job_is_neither_replaced_nor_removed(directory, tmp
     assert list_published_digits(tmp_path) == "1"
     directory.answer_request(replace(first, step="remove"))
     assert not (tmp_path / "output/prices").exists() and directory.list_staged_jobs() == ["second"]
+
+
+def test_copy_or_added_file_of_a_user_is_not_overwritten(directory, tmp_path):
+    run_steps(directory, stage_files(directory, "first", "1"))
+    shutil.copytree(tmp_path / "output/prices", tmp_path / "output/approved")
+    (tmp_path / "output/prices/notes.txt").write_text("keep")
+    request = stage_files(directory, "second", "2", overwrite=True)
+    for name, cause in (("approved", "is no output of a job"), ("prices", "notes.txt")):
+        reply = directory.answer_request(replace(request, name=name))
+        assert reply.outcome == "exists" and cause in reply.message and not reply.has_output
 
 
 @pytest.mark.parametrize(

@@ -29,6 +29,7 @@ class OutputManifest(Struct):
     worker: str
     workers: list[str]  # all that have files
     files: list[OutputFile]
+    name: str | None = None  # of its directory; a user's copy has another
 
 
 class ScoringResult(Result, kw_only=True, tag="predict"):

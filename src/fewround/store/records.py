@@ -107,6 +107,7 @@ class OutputRecord(Struct, frozen=True):
     ]  # those whose directories may exist: this job, and any that it replaces
     workers: tuple[str, ...]  # those that may have such a directory
     is_published: bool = False
+    dataset: str = ""  # the one that was scored
 
 
 class HeldBlock(Block, frozen=True, array_like=True, gc=False):

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import msgspec
 
-from fewround.errors import RefusalError
+from fewround.errors import RefusalError, abbreviate_names
 from fewround.files import sync_directory, write_atomically
 from fewround.passes.scoring.part_writer import STAGED_SUFFIX
 from fewround.protocol.messages import OutputReply, OutputRequest
@@ -57,6 +57,7 @@ class OutputDirectory:
         try:
             target = self._resolve_path() / request.name
             present = _read_manifest(target)
+            present = present if present and present.name in (None, request.name) else None
             is_replaceable = present and (request.overwrite or present.job_id in request.job_ids)
             if request.step == "remove":
                 if is_replaceable:
@@ -65,6 +66,14 @@ class OutputDirectory:
                 source = f"the output of job {present.job_id}" if present else "no output of a job"
                 message = f"{target} exists on {self._worker}, and is {source}."
                 return OutputReply(request.request_id, "exists", message, bool(present))
+            elif (
+                present
+                and request.step == "prepare"
+                and (others := _list_other_files(target, present))
+            ):
+                names = abbreviate_names(others)
+                message = f"{target} on {self._worker} has {names}, which no job wrote."
+                return OutputReply(request.request_id, "exists", message)
             elif not self._run_step(request, target):
                 return OutputReply(request.request_id, "lost", "its staged files are missing")
         except RefusalError as error:
@@ -104,7 +113,12 @@ class OutputDirectory:
                 (staging / (name + STAGED_SUFFIX)).rename(prepared / name)
         _delete_other_files(staging, ())
         manifest = OutputManifest(
-            request.job_id, request.attempt_id, self._worker, request.workers, request.files
+            request.job_id,
+            request.attempt_id,
+            self._worker,
+            request.workers,
+            request.files,
+            request.name,
         )
         write_atomically(prepared / MANIFEST_NAME, msgspec.json.encode(manifest))
         for directory in (staging, *staging.parents[:2]):
@@ -163,6 +177,11 @@ def _read_manifest(directory: Path) -> OutputManifest | None:
                 (directory / MANIFEST_NAME).read_bytes(), type=OutputManifest
             )
     return None
+
+
+def _list_other_files(directory: Path, manifest: OutputManifest) -> list[str]:
+    names = {MANIFEST_NAME, *(file.name for file in manifest.files)}
+    return sorted(path.name for path in directory.iterdir() if path.name not in names)
 
 
 def _is_complete(directory: Path, request: OutputRequest) -> bool:

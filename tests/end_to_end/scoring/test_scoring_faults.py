@@ -192,3 +192,17 @@ def test_output_is_whole_after_random_faults(cluster, fit, seed):
     wait_for_cleanup(cluster)
     for result in complete:
         check_output(cluster, result, fit, TABLE)
+
+
+def test_overwrite_needs_no_retired_worker(tmp_path):
+    write_blocks(rows := TABLE[:3000], tmp_path / "data", replicas=2)
+    with run_cluster(tmp_path / "data", tmp_path / "state", replica_count=2) as cluster:
+        fit = cluster.client.fit("claims", FORMULA, exposure="exposure")
+        cluster.client.predict(fit, output_dataset="prices")
+        cluster.kill("w0")
+        shutil.rmtree(get_output_root(cluster) / "w0")
+        cluster.client.retire_worker("claims", "w0")
+        result = cluster.client.predict(
+            fit, output_dataset="prices", overwrite=True, delay_timeout=5
+        )
+        check_output(cluster, result, fit, rows)

@@ -59,6 +59,8 @@ class Outputs:
         async with self._locks[name]:
             self.check_name(job_id, submission)
             earlier = self._get_record(name) or OutputRecord(name, job_id, (), ())
+            if earlier.job_id != job_id:
+                earlier = self._omit_retired_workers(earlier)
             job_ids = tuple(dict.fromkeys([*earlier.job_ids, job_id]))
             attempt_id = xxhash.xxh3_128_hexdigest(msgspec.json.encode(files))
             template = self._create_request(name, job_id, job_ids)
@@ -77,12 +79,14 @@ class Outputs:
             if not _are_done(replies, [*holders, *earlier.workers], job_id):
                 return Publication()
             workers = {*holders, *earlier.workers, *(x for x in replies if replies[x].has_output)}
-            record = OutputRecord(name, job_id, job_ids, tuple(sorted(workers)))
+            record = OutputRecord(
+                name, job_id, job_ids, tuple(sorted(workers)), False, submission.dataset
+            )
             await job.retry_while_full(partial(_save_job_record, self._repository, record))
             requests = {x: replace(requests[x], step="publish", is_required=True) for x in workers}
             if not _are_done(replies := await wait(requests, workers), workers, job_id):
                 return Publication()
-            record = OutputRecord(name, job_id, (job_id,), tuple(holders), is_published=True)
+            record = replace(record, job_ids=(job_id,), workers=tuple(holders), is_published=True)
             await job.retry_while_full(partial(_save_job_record, self._repository, record))
             return Publication({worker: {replies[worker].message} for worker in holders})
 
@@ -155,6 +159,13 @@ class Outputs:
         finally:
             job.commit_delay = None
 
+    def _omit_retired_workers(self, record: OutputRecord) -> OutputRecord:
+        """The members of a dataset in shared storage change without a user's statement."""
+        dataset = self._repository.datasets.get(record.dataset)
+        if dataset is None or dataset.shared:
+            return record
+        return replace(record, workers=tuple(x for x in record.workers if x in dataset.members))
+
     def _create_request(self, name: str, job_id: str, job_ids: tuple[str, ...]) -> OutputRequest:
         return OutputRequest(0, self._repository.store_revision, "prepare", name, job_id, job_ids)
 
@@ -207,5 +218,5 @@ def _describe_delay(name: str, workers: list[str], replies: _Replies) -> str:
     causes = (f"{x} ({replies[x].message if x in replies else 'no answer'})" for x in workers)
     return (
         f"These workers may have files of the output {name!r}, so no replica can replace them:"
-        f" {abbreviate_names(causes)}. Start or repair them, or score into another name."
+        f" {abbreviate_names(causes)}. Start, repair or retire them, or score into another name."
     )
