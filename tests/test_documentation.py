@@ -108,6 +108,7 @@ def test_documented_options_exist():
         "--system",
         "--backup",
         "--backup-dir",
+        "--config-file",
         "--data-binary",
         "--delete-after",
         "--exclude",

@@ -13,10 +13,10 @@ def test_a_published_night_a_held_night_and_a_backfill(tmp_path):
         for path in (tmp_path / "fits").iterdir()
     }
     assert nights == {
-        "frequency": ["2030-01-31", "2030-03-31", "2030-05-31"],
-        "frequency.south": ["2030-03-31", "2030-05-31"],
-        "severity": ["2030-03-31", "2030-04-30", "2030-05-31"],
+        "frequency": ["2030-01-31", "2030-03-31", "2030-05-31", "2030-06-30-corrected"],
+        "frequency.south": ["2030-03-31", "2030-05-31", "2030-06-30-corrected"],
+        "severity": ["2030-03-31", "2030-04-30", "2030-05-31", "2030-06-30-corrected"],
     }
     rows = pd.read_parquet(tmp_path / "export/claims")
-    fit = Fit.load(tmp_path / "fits/frequency/2030-05-31.json")
+    fit = Fit.load(tmp_path / "fits/frequency/2030-06-30-corrected.json")
     assert abs(fit.predict(rows).sum() / rows.claim_count.sum() - 1) < 1e-4
