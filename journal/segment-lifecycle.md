@@ -132,6 +132,8 @@ Resident segments count against the column cache, and are admitted part by part.
 counted as a use, so on [100 machines](where-time-goes.md) replicas displaced own rows in memory, and could not be evicted from the disk for an hour.
 A refit from stored sums may open no segment, so the idle work also renews the times of the own ones on disk.
 
-A builder gets the cache's free space and 384 MiB. With a fixed 1 GiB, the second night at 400 million rows peaked at 3.9 GiB.
+A builder's limit is 384 MiB and half of the cache's free space, up to 1 GiB. With a fixed 1 GiB, the second night at 400 million rows peaked at 3.9 GiB.
+The limit covers its table and its staged rows, and the measured peak is up to twice that. At first a builder got all free space, reserved none of it, and inherited the buffers of
+its predecessor. On 100 machines, borrowed columns filled the same space, and 12 workers were killed for lack of memory. A builder now reserves its peak in the cache, which evicts columns.
 A finished builder kept 350 MB in reference cycles, which a worker seldom collects, so a build now ends with a collection.
 The peak at 400 million rows is now 2.83 to 2.89 GiB, in the first commit.

@@ -21,6 +21,7 @@ from fewround.segments.buffers import BufferReader
 from fewround.segments.builder import SegmentBuilder
 from fewround.segments.format import Part
 from fewround.segments.sparse import SparseTableWriter
+from fewround.worker import segment_packer
 from fewround.worker.segments import cache, groups, task_memory, usage
 from tests.support.segment_workers import FORMULA, ROW_COUNT, SegmentWorker, draw_month, get_path
 from tests.support.stores import run_in_event_loop
@@ -457,6 +458,58 @@ async def test_wide_table_packs_the_columns_of_recent_jobs(create_worker):
     await worker.commit_rows(new := write_month(2) + write_month(3))
     assert await worker.run_job(ranges + new) == 0
     assert {name for record in worker.records for name in record.roles} == set("yabcx")
+
+
+@run_in_event_loop
+async def test_file_that_is_packed_again_replaces_no_source_of_its_segment(create_worker):
+    worker = create_worker()
+    files = {  # without a partition column, the months have equal predictors
+        f"2025-0{month}/part-{cohort}.parquet": draw_month(cohort, month)
+        for month in (1, 2)
+        for cohort in range(4)
+    }
+    await worker.commit_rows(ranges := worker.write_files(files))
+    await worker.run_job(ranges)
+    await worker.run_job(ranges[:1])  # too few rows for the segment, so they are packed again
+    assert all(len(set(record.sources)) == len(record.sources) for record in worker.records)
+    assert await worker.run_job(ranges) == 0
+
+
+@run_in_event_loop
+async def test_builder_withholds_its_memory_from_columns(create_worker, monkeypatch):
+    monkeypatch.setattr(segment_packer, "_BUILD_ALLOWANCE_BYTES", 0)
+    monkeypatch.setattr(segment_packer, "_BUILD_BYTES_PER_ROW", 2**20)
+    list_free_bytes, limits, free_byte_counts = [], [], []
+
+    def create_builder(main_file, sparse_file, hints, memory_bytes, *arguments):
+        limits.append(memory_bytes)
+        free_byte_counts.append(list_free_bytes[0]())
+        return SegmentBuilder(main_file, sparse_file, hints, memory_bytes, *arguments)
+
+    reserve_memory = cache.SegmentCache.reserve_memory
+    monkeypatch.setattr(
+        cache.SegmentCache,
+        "reserve_memory",
+        lambda self, count: (
+            list_free_bytes.append(self.count_free_bytes) or reserve_memory(self, count)
+        ),
+    )
+    monkeypatch.setattr(segment_packer, "SegmentBuilder", create_builder)
+    await commit_months(create_worker(cache_bytes=2**28))
+    assert limits == [2**27]
+    assert free_byte_counts == [0]
+    assert list_free_bytes[0]() > 2**27
+
+
+@pytest.mark.parametrize("has_full_series", [False, True])
+@run_in_event_loop
+async def test_column_that_changes_yearly_is_packed(create_worker, has_full_series):
+    worker, files = create_worker(), {}
+    for cohort, month in [(0, 0), (0, 13), *((1, month) for month in MONTHS if has_full_series)]:
+        scores = np.random.default_rng([cohort, month // 12]).random(ROW_COUNT, np.float32)
+        files[get_path(cohort, month)] = draw_month(cohort, month) | {"earned": scores}
+    await worker.commit_rows(ranges := worker.write_files(files))
+    assert await worker.run_job(ranges, worker.create_request(f"{FORMULA} + earned")) == 0
 
 
 @run_in_event_loop

@@ -17,12 +17,21 @@ _PERIOD = re.compile(
     re.IGNORECASE,
 )
 _NUMBER = re.compile(r"\d+")
+_PERIOD_FIELD = re.compile(r"(?:19|20)\d\d|\d\d?")
 
 
 def compute_series_key(path: str) -> str:
     """Return `path` without its period and its random identifiers, or "" if it has no period."""
     key, period_count = _PERIOD.subn("*", _RANDOM_NAME.sub("", path))
     return key if period_count else ""
+
+
+def count_months(path: str) -> int:
+    """Return 12 times the year of `path` plus its month, or plus its quarter or week."""
+    periods = _PERIOD.findall(_RANDOM_NAME.sub("", path))
+    numbers = list(map(int, _PERIOD_FIELD.findall(" ".join(periods))))
+    year = max((number for number in numbers if number > 99), default=0)
+    return 12 * year + next((number for number in numbers if number <= 99), 0)
 
 
 def group_series(paths: Sequence[str]) -> list[list[int]]:

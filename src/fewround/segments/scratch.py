@@ -28,6 +28,13 @@ class Scratch:
 
     def __init__(self) -> None:
         self._buffers: dict[object, NDArray[np.uint8]] = {}
+        self._limit_bytes = 0
+
+    def set_limit(self, limit_bytes: int) -> None:
+        """Free the buffers if the next builder has a lower limit than the one that used them."""
+        if limit_bytes < self._limit_bytes:
+            self._buffers.clear()
+        self._limit_bytes = limit_bytes
 
     def get_array(self, name: object, length: int, dtype: DTypeLike) -> NDArray[Any]:
         """Return an uninitialized array, which overwrites the previous one of this `name`."""

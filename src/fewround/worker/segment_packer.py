@@ -1,5 +1,6 @@
 """Builds one core's segments: from a commit's batches, from files, and from other segments."""
 
+import ctypes
 import gc
 import time
 from collections.abc import Iterator
@@ -28,7 +29,7 @@ from fewround.worker.segments.columns import (
     is_packable,
 )
 from fewround.worker.segments.files import BufferOutput, PackingError
-from fewround.worker.segments.groups import group_ranges, list_series
+from fewround.worker.segments.groups import find_successive_periods, group_ranges
 from fewround.worker.segments.late_claims import (
     ColumnDigests,
     SparseRewriter,
@@ -45,7 +46,9 @@ from fewround.worker.segments.usage import serves_hints
 from fewround.worker.task_rows import TaskRows
 
 SCRATCH_SECONDS = 1.0
-_BUILD_ALLOWANCE_BYTES = 3 * 2**27  # of a builder, beside the free part of the cache
+_BUILD_ALLOWANCE_BYTES = 3 * 2**27  # a builder's limit, if the cache has no free space
+_BUILD_PEAK_FACTOR = 2  # of a builder's limit, with the buffers that order and write a part
+_BUILD_BYTES_PER_ROW = 64  # at most
 _SPARSE_SHARE = 0.02  # well below the builder's limit
 _MAXIMUM_SEGMENT_COUNT = 16  # of one group, whose files may differ in their columns or types
 _BUILD_ERRORS = PackingError, SegmentMismatchError, BufferDamagedError, OSError, MemoryError
@@ -107,6 +110,7 @@ class SegmentPacker:
         if time.monotonic() - self._scratch_time > SCRATCH_SECONDS / 2:
             self._scratch = None
             POOL.release_memory(0)  # that of the decoded batches
+            ctypes.CDLL(None).malloc_trim(0)
 
 
 class _GroupWriter:
@@ -139,6 +143,7 @@ class _GroupWriter:
         self._sparse_names: set[str] | None = None  # which need no digest
         self._has_failed = False
         self._segment_count = 0
+        self._memory_bytes: int | None = None  # the limit of each builder
         self._current: tuple[SegmentBuilder, NewSegment] | None = None
         self._batch_digests: dict[RowRange, list[ColumnDigests]] = {}  # by source
         self._former_records: list[SegmentRecord] = []  # whose rows have been added
@@ -258,7 +263,7 @@ class _GroupWriter:
                 new.main_file,
                 new.sparse_file,
                 request.hints,
-                min(packer.memory_bytes, _BUILD_ALLOWANCE_BYTES + packer.cache.count_free_bytes()),
+                self._reserve_memory(),
                 self._remaining_count,
                 rows.check_interrupt,
                 plan,
@@ -266,6 +271,23 @@ class _GroupWriter:
             )
             self._current = builder, new
         return self._current[0]
+
+    def _reserve_memory(self) -> int:
+        """Return a builder's limit, and take most of its peak from the column cache."""
+        cache = self._packer.cache
+        if self._memory_bytes is None:
+            share = max(self._packer.memory_bytes - _BUILD_ALLOWANCE_BYTES, 0)
+            share = min(share, cache.count_free_bytes() // _BUILD_PEAK_FACTOR)
+            self._memory_bytes = min(self._packer.memory_bytes, _BUILD_ALLOWANCE_BYTES + share)
+            peak_bytes = min(
+                _BUILD_PEAK_FACTOR * self._memory_bytes,
+                _BUILD_BYTES_PER_ROW * self._remaining_count,
+            )
+            # The build of a night's rows must not evict the columns that it is about to read.
+            reserved_bytes = max(peak_bytes - _BUILD_ALLOWANCE_BYTES // 2, 0)
+            self._stack.enter_context(cache.reserve_memory(reserved_bytes))
+            self._scratch.set_limit(self._memory_bytes)
+        return self._memory_bytes
 
     def _find_plan(self, first: Batch) -> ColumnPlan | None:
         """Return the plan of the largest similar segment, so that the two can be joined later."""
@@ -279,23 +301,27 @@ class _GroupWriter:
         columns = {name: item for name, item in batch.columns.items() if is_packable(item)}
         if self._names is None:
             hinted_names = self._request.hints.list_names()
-            self._names = choose_columns(batch, hinted_names, self._read_next_period(batch))
+            self._names = choose_columns(batch, hinted_names, self._read_periods(batch))
         if not (columns := {name: item for name, item in columns.items() if name in self._names}):
             raise PackingError("The table is wide, and no job has used its columns yet.")
         return replace(batch, columns=columns)
 
-    def _read_next_period(self, first: Batch) -> Batch | None:
-        """Return the first rows of the file that follows that of `first` in its series."""
+    def _read_periods(self, first: Batch) -> list[Batch]:
+        """Return the first rows of two successive periods of a series, if the group has any."""
         rows = self._rows
-        series, has_periods = list_series(
+        ranges = find_successive_periods(
             self._ranges, partial(rows.reader.find_files, rows.dataset)
-        )[0]
-        later = [item for item in series if item[0] != series[0][0]]
-        if first.merged_ranges or not (has_periods and later):
-            return None
-        block_id, start, stop = later[0]
-        head = rows.select_ranges([(block_id, start, min(stop, start + COMPARED_ROW_COUNT))], None)
-        return next(head.iterate_batches(list(first.columns), False))
+        )
+
+        def read_head(block_id: str, start: int, stop: int) -> Batch:
+            if (block_id, start) == (first.block_id, first.start):
+                return first
+            head = block_id, start, min(stop, start + COMPARED_ROW_COUNT)
+            return next(
+                rows.select_ranges([head], None).iterate_batches(list(first.columns), False)
+            )
+
+        return [] if first.merged_ranges else [read_head(*item) for item in ranges]
 
     @contextmanager
     def _handle_failure(self) -> Iterator[None]:

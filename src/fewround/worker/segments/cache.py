@@ -4,8 +4,8 @@ import math
 import secrets
 import shutil
 import time
-from collections.abc import Callable, Iterable, Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -73,6 +73,7 @@ class SegmentCache:
         self.store = store
         self._records: dict[str, SegmentRecord] = {}  # of the store, by id
         self._open: dict[str, OpenSegment] = {}  # by id
+        self._reservations: list[int] = []  # the bytes of each running builder
         self.chooser = SegmentChooser()
 
     def list_records(self) -> list[SegmentRecord]:
@@ -140,6 +141,17 @@ class SegmentCache:
     def count_free_bytes(self) -> int:
         """Return the part of the cache's capacity that neither columns nor segments use."""
         return max(self._reader.cache.capacity_bytes - self._reader.cache.used_bytes, 0)
+
+    @contextmanager
+    def reserve_memory(self, byte_count: int) -> Iterator[None]:
+        """Withhold `byte_count` bytes from columns and other builders. It may evict columns."""
+        self._reservations.append(byte_count)
+        try:
+            self._limit_columns()
+            yield
+        finally:
+            self._reservations.remove(byte_count)
+            self._limit_columns()
 
     def evict_packed_columns(self, row_count: int) -> None:
         """Make room for the columns of new rows, at the expense of rows that have a segment."""
@@ -282,7 +294,7 @@ class SegmentCache:
         if segment_bytes is None:
             segment_bytes = self._count_resident_bytes()
         cache = self._reader.cache
-        if cache.reserve_bytes(segment_bytes):
+        if cache.reserve_bytes(segment_bytes + sum(self._reservations)):
             POOL.release_memory(cache.capacity_bytes - cache.used_bytes)
 
     def _count_resident_bytes(self) -> int:

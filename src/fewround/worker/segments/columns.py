@@ -1,6 +1,6 @@
 """Which columns a dataset's first segment gets, apart from those that jobs have used."""
 
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 from typing import Any
 
 import numpy as np
@@ -28,14 +28,19 @@ def is_packable(column: Column) -> bool:
 
 
 def choose_columns(
-    first: Batch, hinted_names: Set[str], next_period: Batch | None
+    first: Batch, hinted_names: Set[str], periods: Sequence[Batch]
 ) -> frozenset[str]:
-    """Return `hinted_names` and, unless the table is wide, all that do not prevent merging."""
+    """Return `hinted_names` and, unless the table is wide, all that do not prevent merging.
+
+    `periods` has the first rows of two successive periods of a series, or is empty.
+    """
     dense = {name: column for name, column in first.columns.items() if is_dense(column)}
     row_bytes = sum(column.values.itemsize for column in dense.values() if is_model_input(column))
     if row_bytes > MAXIMUM_KEPT_ROW_BYTES:
         return frozenset(hinted_names)
-    varying_names = _list_varying_columns(dense, next_period.columns) if next_period else set()
+    names = [name for name in dense if all(name in item.columns for item in periods)]
+    columns = [{name: item.columns[name] for name in names} for item in periods]
+    varying_names = _list_varying_columns(*columns) if periods else set()
     return frozenset(first.columns.keys() - varying_names | hinted_names)
 
 
@@ -47,7 +52,7 @@ def _list_varying_columns(first: Mapping[str, Column], second: Mapping[str, Colu
     pairs = {
         name: (_list_values(column), _list_values(second[name]))
         for name, column in first.items()
-        if name in second and second[name].kind == column.kind != "unsupported"
+        if second[name].kind == column.kind != "unsupported"
     }
     for name in sorted(pairs, key=lambda name: is_model_input(first[name])):
         if 2 * len(np.unique(head := pairs[name][0][:_EXAMINED_ROW_COUNT])) < len(head):

@@ -3,11 +3,11 @@
 from bisect import bisect_left
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from functools import lru_cache
-from itertools import pairwise
+from itertools import groupby, pairwise
 from math import ceil
 
 from fewround.blocks.records import BlockFile
-from fewround.protocol.file_series import compute_series_key, group_series
+from fewround.protocol.file_series import compute_series_key, count_months, group_series
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.schema import decode_schema
 from fewround.worker.segments.records import Ranges, SegmentRecord
@@ -21,12 +21,25 @@ _REPLICA_RATIO = 0.6  # likewise, for the rows of a replica
 _MAXIMUM_SOURCE_COUNT = 2**12
 _MINIMUM_CORE_ROW_COUNT = 250_000
 MAXIMUM_IMBALANCE = 1.25  # a core's rows, divided by an equal share
+_MAXIMUM_MONTH_GAP = 3  # between successive periods, so that most policies have no renewal
 _CUT_TOLERANCE = 1 / 10  # of a core's share, by which a cut moves to the end of a series
 
 
 def list_series(ranges: Sequence[RowRange], find_files: FileFinder) -> list[tuple[Ranges, bool]]:
     """Return the ranges of each series in the order of time, and whether it has periods."""
     return [item for part in _divide_by_columns(ranges, find_files) for item in _list_series(part)]
+
+
+def find_successive_periods(ranges: Sequence[RowRange], find_files: FileFinder) -> Ranges:
+    """Return two files' ranges of one series whose periods are close, or none."""
+    for series, has_periods in list_series(ranges, find_files):
+        heads = [next(items) for _, items in groupby(series, lambda rows: rows[0]) if has_periods]
+        files = [(rows, items[0]) for rows in heads if (items := find_files(rows[0]))]
+        for (earlier, earlier_file), (later, later_file) in pairwise(files):
+            gap = count_months(later_file.path) - count_months(earlier_file.path)
+            if abs(gap) <= _MAXIMUM_MONTH_GAP:
+                return earlier, later
+    return ()
 
 
 def _divide_by_columns(

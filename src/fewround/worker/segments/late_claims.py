@@ -51,12 +51,16 @@ def _digest_column(column: Column) -> bytes:
     return digest.digest()
 
 
+def _overlaps(left: RowRange, right: RowRange) -> bool:
+    return left[0] == right[0] and left[1] < right[2] and right[1] < left[2]
+
+
 @dataclass(slots=True)
 class _Rewrite:
     writer: SparseTableWriter
     new: NewSegment
     former: OpenSegment
-    replaced_indices: set[int] = field(default_factory=set)
+    new_sources: dict[int, RowRange] = field(default_factory=dict)  # by the replaced index
 
     def get_digests(self, _: SegmentRecord) -> Sequence[SourceDigest | None]:
         return self.former.record.digests
@@ -88,18 +92,22 @@ class SparseRewriter:
     def find_source(
         self, rows: RowRange, first: Batch, digests: ColumnDigests
     ) -> tuple[SegmentRecord, int] | None:
-        """Return another source that begins like `rows`, whose first batch has `digests`."""
+        """Return a source that begins like `rows`, whose first batch has `digests`.
+
+        Its segment has no row of `rows` yet, which it would otherwise count twice.
+        """
         for names, sources in self._sources.items():
             digest = combine_digests([digests], names)
             if digest and (match := sources.get(digest.first_batch)):
                 record, index = match
-                block_id, start, stop = record.sources[index]
+                _, start, stop = record.sources[index]
                 rewrite = self._rewrites.get(record.id)
+                replaced = rewrite.new_sources if rewrite else {}
                 if (
-                    block_id != rows[0]
+                    not any(_overlaps(rows, x) for x in (*record.sources, *replaced.values()))
                     and stop - start == rows[2] - rows[1]
                     and tuple(first.column_names) == record.column_names
-                    and not (rewrite and index in rewrite.replaced_indices)
+                    and index not in replaced
                 ):
                     return match
         return None
@@ -127,12 +135,12 @@ class SparseRewriter:
             rewrite.writer.replace_source(index, rows, iterate_verified_batches())
         except SegmentMismatchError:
             return False
-        rewrite.replaced_indices.add(index)
+        rewrite.new_sources[index] = rows
         return True
 
     def finish_segments(self) -> None:
         for rewrite in self._rewrites.values():
-            if rewrite.replaced_indices:
+            if rewrite.new_sources:
                 rewrite.writer.finish()
                 self._cache.add_segment(
                     rewrite.new, self._dataset, self._request, rewrite.get_digests
