@@ -9,7 +9,7 @@ decoded size, above the limit of 256 MiB, so such a fit could not be evaluated o
 
 ## The decision
 
-Tables, graphs and the fits of `[models]` are *attachments*: compressed JSON, named by its SHA-256. A model has each
+Tables, graphs and the fits of `[models]` are *attachments*: compressed content, named by its SHA-256. A model has each
 once, and everything else has the digest.
 
 | Question | Chosen | Not chosen |
@@ -46,11 +46,35 @@ so that a summary unpacks nothing.
 The caches are keyed by the identity of a `Part` or of a dictionary of text. A key from an array's address would also
 have served the plain kernel, but scratch buffers are reused, so it could have returned another batch's values.
 
-What remains at a million keys is 0.18 s that does not depend on the rows: 5 MB of Base64 is sent, hashed, saved twice
-and returned. So the target of 20% is met with 35,000 keys (4% to 10%), and with a million only by a fit of about a
-second or more. Zstandard's level 12 would save 35% of the bytes for a second of compression. Differences of keys and
-codes of labels would save an estimated two thirds, but the content would no longer be plain columns. Neither reaches 20% of a
-fit of 0.19 s, so neither was built.
+### Packed columns
+
+A million keys still added 0.18 s to a fit of 0.19 s. A profile showed no single cause: the 5 MB of Base64 is encoded, hashed, measured
+for quotas, checksummed, saved and decoded in about twenty steps, of which the largest, the store's write, took 35 ms. Fewer bytes shorten all of
+them, and keep each result self-contained. These are the megabytes after Zstandard's default level, for random keys and zones:
+
+| Encoding | Integer keys | Text keys | 20 zones |
+|---|---|---|---|
+| JSON | 2.48 | 2.45 | 1.25 |
+| Differences or codes, as JSON | 0.50 | | 0.75 |
+| Differences, characters or codes, by byte planes (chosen) | 0.43 | 0.69 | 0.55 |
+| The same for the differences of characters | | 0.76 | |
+| Parquet with its delta encodings, including the zones | 1.00 | 1.83 | |
+
+Parquet would also have made the coordinator parse a client's file with Arrow. A table of fewer than 1,024 keys stays plain JSON, which is the same format without packed columns.
+The job now takes 10% longer than with a stored zone, and the call in Python 27% to 35%, against 95% before. The rest could only go if neither the request nor the result
+had the content, which needs the reference counts that the decision above avoids. A default history keeps about 30 such results instead of 9.
+
+The first fit with text keys spent 3.5 s of 8 s in a dictionary of a million strings, which misses the processor's cache three times for each label. A search of
+sorted hashes, with one comparison to exclude a collision, takes 0.50 s for a million labels instead of 1.78 s. Most of what remains is the decoding of the column itself.
+
+## Defaults and changed tables
+
+An independent tester (a model) found that `default=` hid a table that matched no row, as when the keys were in its second column. A fit now counts
+the rows that take each default, with the existing pass for level totals, and refuses a table without a match. Segments and stored sums keep that pass's result, so a
+loaded fit took 0.18 s with and without it. A lookup in `where` counts all rows, because a list of exclusions selects exactly those that take the default.
+
+A digest is part of an expression, so a changed table made its factor a new one, and `--previous` showed 0 for each of its coefficients. Shifts and comparisons
+now give the earlier design the later one's digests. A start does not, since a table in other units could make it overflow.
 
 A tariff of four terms, fitted to the product of a frequency of 15 terms and a severity on the same 12 million rows,
 takes 1.6 s as a command at first, and 0.8 s once it is repeated.
