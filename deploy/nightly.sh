@@ -51,7 +51,7 @@ model=${MODEL_NAME:-${dataset:0:60}.${label:0:50}.$(compute_digest "$dataset $pa
 fewround model create "$model" --replace --dataset "$dataset" --model "$model_file" \
     --max-rate-change "${MAX_RATE_CHANGE:-0.05}" --max-delivery-ratio "${MAX_DELIVERY_RATIO:-none}" \
     --design-from "${DESIGN_FROM:-none}" >/dev/null
-fewround model import "$model" "$output_directory" >/dev/null
+fewround model import "$model" "$output_directory" --allow-other-model >/dev/null
 
 if ! has_option parent; then
     previous=$(find "$path" -maxdepth 1 -printf '%f\n' | sed -nE 's/^\.(.*)\.(attempts|commit|inputs)$/\1/p' |

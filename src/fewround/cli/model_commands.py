@@ -103,6 +103,11 @@ def add_model_accept_arguments(parser: ArgumentParser) -> None:
 def add_model_import_arguments(parser: ArgumentParser) -> None:
     _add_name_argument(parser)
     parser.add_argument("directory", metavar="DIRECTORY", help="it has a NIGHT.json for each night")
+    parser.add_argument(
+        "--allow-other-model",
+        action="store_true",
+        help="accept results of another dataset or response",
+    )
 
 
 def _add_name_argument(parser: ArgumentParser) -> None:
@@ -170,7 +175,9 @@ def run_model_accept(arguments: Namespace) -> int:
 
 
 def run_model_import(arguments: Namespace) -> int:
-    results = create_client(arguments).import_nights(arguments.name, arguments.directory)
+    results = create_client(arguments).import_nights(
+        arguments.name, arguments.directory, allow_other_model=arguments.allow_other_model
+    )
     text = "\n".join(map(model_text.format_result_status, results)) or "No night is new."
     print_document({"results": results}, text, arguments.json)
     return 0

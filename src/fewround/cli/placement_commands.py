@@ -75,6 +75,11 @@ def run_worker_drain(arguments: Namespace) -> int:
         print_document(error.status, _format_last_copies(error.status), arguments.json)
         return EXIT_REFUSED
     text = f"{name} is drained, and has no last copy of any declared dataset. You can stop it."
+    if outputs := ", ".join(status.get("outputs", ())):
+        text += (
+            f"\nIt has the only copy of some rows of these outputs: {outputs}. If it leaves for"
+            " good, retire it, and score them again with --overwrite."
+        )
     print_document(status, text, arguments.json)
     return 0
 

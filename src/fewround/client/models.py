@@ -95,13 +95,16 @@ class ModelMethods(Connection):
         path = f"/v1/jobs/{quote_segment(job_id)}/accept"
         return list(self._send_request("POST", path)["results"])
 
-    def import_nights(self, name: str, directory: str | os.PathLike[str]) -> list[Document]:
+    def import_nights(
+        self, name: str, directory: str | os.PathLike[str], *, allow_other_model: bool = False
+    ) -> list[Document]:
         """Add the nights of an output directory that the model lacks, and return their entries."""
         from fewround.client.night_directories import read_new_nights
 
         history, keep_count = self.list_model_results(name), self.get_model(name)["keep_count"]
         path, imported = f"{_format_model_path(name)}/results", []
         for night in read_new_nights(directory, history, keep_count or DEFAULT_KEEP_COUNT):
+            night["allow_other_model"] = allow_other_model
             try:
                 imported.append(self._send_request("POST", path, night))
             except ClientError as error:

@@ -135,6 +135,7 @@ class ResultImport(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     is_published: bool = False
     # Without `content`, the snapshot or the idempotency key of its commit.
     commit: Identifier | None = None
+    allow_other_model: bool = False  # the result may have another dataset or response
 
     def __post_init__(self) -> None:
         if self.content is None and (self.is_published or self.commit is None):

@@ -51,3 +51,4 @@ class DrainStatus(Struct, frozen=True, kw_only=True):
     worker: str
     status: Literal["drained", "draining", "active"]  # "draining" while it has last copies
     last_copies: dict[str, LastCopies] = {}  # by dataset that has any
+    outputs: list[str] = []  # the names of the scoring jobs' outputs of which it has files

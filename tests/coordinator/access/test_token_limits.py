@@ -165,7 +165,12 @@ def test_no_field_of_a_model_or_a_run_reaches_another_dataset(world):
     designs = [{"design_from": fit} for fit in (world.other.job_id, world.saved_fit)]
     components = {"models": {"first": world.other.job_id}}
     designs.append({"model": MODEL | components})
+    for document in (world.saved_fit, {"manifest": {"dataset": "secret"}}):
+        designs.append({"model": MODEL | {"models": {"first": document}}})
+    content = msgspec.json.encode(world.cluster.client.get_fit(world.other.job_id).result).decode()
+    night = {"delivery": "9", "night": "9", "content": content, "allow_other_model": True}
     for method, path, body in [
+        ("POST", "/v1/models/motor.a/results", night),
         ("POST", "/v1/jobs", {"dataset": "motor", "model": MODEL | components}),
         ("PATCH", "/v1/models/motor.a", {"model_options": components}),
         *(("POST", "/v1/models", model | change) for change in [{"dataset": "secret"}, *designs]),

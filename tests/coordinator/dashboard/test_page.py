@@ -236,6 +236,16 @@ def test_first_screen_of_a_large_cluster_names_the_problems(browser, portfolio, 
         expect(page.locator(".matrix tbody tr")).to_have_count(10)
 
 
+def test_publication_of_a_reverted_delivery_is_no_success(browser, portfolio):
+    overview = create_large_overview()
+    overview.nights[0].models.pop()
+    overview.nights[0].nights[0] = replace(overview.nights[0].nights[0], is_reverted=True)
+    with open_page(browser, portfolio.cluster) as page:
+        serve_overview(page, overview)
+        expect(page.locator("#nights-summary > strong")).to_contain_text("delivery was reverted")
+        expect(page.locator("#nights-summary")).not_to_have_class(re.compile("success"))
+
+
 @pytest.mark.parametrize(
     ("fields", "expected"),
     [

@@ -204,6 +204,18 @@ def test_night_that_a_changed_table_holds_names_the_table(cluster, directory, tm
     assert "undo it with `fewround model update`" in text
 
 
+def test_result_of_another_dataset_or_response_is_not_imported(cluster, fit_path, tmp_path):
+    (tmp_path / "2030-01-31.json").write_bytes(fit_path.read_bytes())
+    for name, dataset, formula in [("a", "held", "claims ~ age"), ("b", "policies", "amount ~ 1")]:
+        cluster.client.create_model(name, dataset, formula)
+        outcome = cluster.run_command("model", "import", name, tmp_path, exit_code=None)
+        assert outcome.returncode and "predicts claims in dataset 'policies'" in outcome.stderr
+        assert cluster.client.get_model(name)["latest"] is None
+    assert len(cluster.client.import_nights("a", tmp_path, allow_other_model=True)) == 1
+    cluster.client.update_model("b", formula="claims ~ cover")
+    assert len(cluster.run_json("model", "import", "b", tmp_path)["results"]) == 1
+
+
 def test_job_resumes_under_a_new_leader(cluster):
     zones = create_zones(150_000, seed=5)
     model = {"formula": ZONED_FORMULA, "exposure": "years", "terms": ZONE_TERMS}

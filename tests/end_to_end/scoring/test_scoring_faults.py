@@ -198,10 +198,11 @@ def test_overwrite_needs_no_retired_worker(tmp_path):
     write_blocks(rows := TABLE[:3000], tmp_path / "data", replicas=2)
     with run_cluster(tmp_path / "data", tmp_path / "state", replica_count=2) as cluster:
         fit = cluster.client.fit("claims", FORMULA, exposure="exposure")
-        cluster.client.predict(fit, output_dataset="prices")
-        cluster.kill("w0")
-        shutil.rmtree(get_output_root(cluster) / "w0")
-        cluster.client.retire_worker("claims", "w0")
+        worker = cluster.client.predict(fit, output_dataset="prices")["outputs"][0]["worker"]
+        assert "these outputs: prices." in cluster.run_command("worker", "drain", worker).stdout
+        cluster.kill(worker)
+        shutil.rmtree(get_output_root(cluster) / worker)
+        cluster.client.retire_worker("claims", worker)
         result = cluster.client.predict(
             fit, output_dataset="prices", overwrite=True, delay_timeout=5
         )

@@ -3,6 +3,9 @@
 The ordinary errors for an unknown name suggest other names, so these checks raise their own.
 """
 
+from contextlib import suppress
+
+import msgspec
 from msgspec import Struct
 
 from fewround.coordinator.access.tokens import Submitter
@@ -11,10 +14,17 @@ from fewround.coordinator.models import records
 from fewround.errors import abbreviate_names
 from fewround.protocol.api import AnySubmission, FitReference
 from fewround.protocol.job_kinds import list_fit_references
-from fewround.protocol.models import ModelCreation, ModelUpdate, RunRequest
+from fewround.protocol.models import ModelCreation, ModelUpdate, ResultImport, RunRequest
 from fewround.protocol.saved_fits import SavedFit
 from fewround.protocol.specification import ModelSpecification, list_component_jobs
 from fewround.store.repository import Repository
+
+
+class _Origin(Struct):
+    """The dataset of a `SavedFit`, or of a result's manifest."""
+
+    dataset: str = ""
+    manifest: "_Origin | None" = None
 
 
 def create_limit_error(submitter: Submitter, action: str) -> ApiError:
@@ -61,15 +71,17 @@ class DatasetLimit:
             if key == "dataset":
                 self.check_dataset(getattr(body, key))
             elif key.endswith("_dataset") and (name := getattr(body, key)):
-                self._check_access(name)
+                self._check_access(name, f"write the output {name!r}, which must be listed too")
         if isinstance(model := getattr(body, "model", None), ModelSpecification):
-            for job_id in list_component_jobs(model.models).values():
-                self.check_job(job_id)
+            self._check_components(model.models)
         if isinstance(body, AnySubmission):
             for reference in list_fit_references(body).values():
                 self._check_fit(reference)
         elif isinstance(body, ModelCreation | ModelUpdate):
             self._check_model_settings(body)
+        elif isinstance(body, ResultImport):
+            with suppress(msgspec.DecodeError):  # the route refuses it
+                self._check_origin(msgspec.json.decode(body.content or "{}", type=_Origin))
         elif isinstance(body, RunRequest):
             for name in body.models:
                 self.check_model(name)
@@ -81,10 +93,20 @@ class DatasetLimit:
         if model := records.find_model(self._repository, name):
             self._check_unused("name", name, model.dataset)
         options = getattr(body, "model_options", None) or {}
-        for job_id in list_component_jobs(options.get("models")).values():
-            self.check_job(job_id)
+        self._check_components(options.get("models"))
         if isinstance(body.design_from, str | SavedFit):
             self._check_fit(body.design_from)
+
+    def _check_components(self, models: object) -> None:
+        for job_id in list_component_jobs(models).values():
+            self.check_job(job_id)
+        for document in models.values() if isinstance(models, dict) else ():
+            with suppress(msgspec.ValidationError):  # a job id, or a fit that the route refuses
+                self._check_origin(msgspec.convert(document, _Origin))
+
+    def _check_origin(self, fit: _Origin) -> None:
+        for name in self._repository.datasets.keys() & {fit.dataset, (fit.manifest or fit).dataset}:
+            self._check_access(name)
 
     def _check_fit(self, reference: FitReference) -> None:
         """A refit lists the files of its saved fit's snapshot, if this cluster has that dataset."""
@@ -93,9 +115,9 @@ class DatasetLimit:
         elif reference.dataset in self._repository.datasets:
             self._check_access(reference.dataset)
 
-    def _check_access(self, dataset: str) -> None:
+    def _check_access(self, dataset: str, action: str = "") -> None:
         if not self._submitter.can_access(dataset):
-            raise create_limit_error(self._submitter, f"use dataset {dataset!r}")
+            raise create_limit_error(self._submitter, action or f"use dataset {dataset!r}")
 
     def _check_owner(self, kind: str, name: str, dataset: str | None) -> None:
         if dataset is None or not self._submitter.can_access(dataset):

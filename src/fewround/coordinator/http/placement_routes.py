@@ -23,6 +23,7 @@ from fewround.placement.repair import plan_repair
 from fewround.protocol.commit import DatasetDescription
 from fewround.protocol.placement import CopyPlan, DrainStatus, LastCopies
 from fewround.store.audit_lines import audit_write
+from fewround.store.records import OUTPUT_PREFIX
 
 
 @dataclass(frozen=True, slots=True)
@@ -97,9 +98,13 @@ async def _drain_worker(request: web.Request, leader: Leader) -> web.Response:
         is_holder = worker in replicas.dataset.members or worker in replicas.workers
         if is_holder and (found := await placement.find_last_copies(worker)).block_count:
             last_copies[name] = found
+    outputs = leader.repository.get_records(OUTPUT_PREFIX).values()
     return create_json_response(
         DrainStatus(
-            worker=worker, status="draining" if last_copies else "drained", last_copies=last_copies
+            worker=worker,
+            status="draining" if last_copies else "drained",
+            last_copies=last_copies,
+            outputs=sorted(item.name for item in outputs if worker in item.workers),
         )
     )
 

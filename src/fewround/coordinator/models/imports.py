@@ -6,9 +6,11 @@ from msgspec.structs import replace
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.models.decisions import create_imported_target, create_result
 from fewround.errors import RefusalError
+from fewround.expressions.nodes import list_columns
 from fewround.model.attachments import resolve_attachments
 from fewround.model.design.saved import load_model
 from fewround.model.families.families import get_family
+from fewround.model.formula.parser import parse_model
 from fewround.programs.inference.sandwich import resolve_covariance
 from fewround.protocol.models import ModelRecord, ModelResult, ResultImport
 from fewround.protocol.results import FitResult, RefitChanges
@@ -36,6 +38,8 @@ def create_imported_result(
         fields = {"status": "failed", "message": message, "is_transient": True}
         return create_result(model, target, is_imported=True, **fields), None
     fit = _decode_fit(night.night, night.content)
+    if not night.allow_other_model:
+        _check_subject(night.night, fit, model)
     target = create_imported_target(dataset, fit.manifest.snapshot, night.delivery)
     result = create_result(
         model,
@@ -63,6 +67,27 @@ def _decode_fit(night: str, content: str) -> FitResult:
             "move it out of the directory.",
         )
     return fit
+
+
+def _check_subject(night: str, fit: FitResult, model: ModelRecord) -> None:
+    """Refuse the result of another dataset or response. Any other option may have been updated."""
+    found, expected = (
+        (
+            dataset,
+            ", ".join(sorted(list_columns(roles.response.expression))) if roles.response else "",
+        )
+        for dataset, roles in (
+            (fit.manifest.dataset, load_model(fit)[0].roles),
+            (model.dataset, parse_model(resolve_attachments(model.model)).roles),
+        )
+    )
+    if found != expected:
+        raise ApiError(
+            "conflict",
+            f"The result of night {night!r} predicts {found[1]} in dataset {found[0]!r}, but the"
+            f" model {model.name!r} predicts {expected[1]} in {expected[0]!r}. Import that model's"
+            " own directory or, if it continues this one, pass --allow-other-model.",
+        )
 
 
 def _is_fit_of_model(fit: FitResult, model: ModelRecord) -> bool:

@@ -3,6 +3,7 @@
 import { renderEntry, renderList, renderNote, renderSection, selectTone } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatAge, formatCount, formatDuration, formatRowCount } from "./format.js";
+import { getLatestState } from "./nights.js";
 
 const STALE_SECONDS = 26 * 3600; // as in the alert FewroundSnapshotStale
 const LISTED_COUNT = 50;
@@ -11,6 +12,9 @@ const LISTED_COUNT = 50;
 export function listRisks(dataset, nights, now) {
   const { under_replicated_count, single_zone_count, absent_member_count, refused_at, committed_at } = dataset;
   const hasModels = nights.some((entry) => entry.dataset === dataset.name);
+  const isReverted = nights.some(
+    (entry) => entry.dataset === dataset.name && entry.nights[0]?.is_reverted && entry.models.map(getLatestState).includes("published"),
+  );
   return [
     refused_at !== null && (hasModels || now - refused_at < STALE_SECONDS) && {
       tone: "failure",
@@ -22,9 +26,14 @@ export function listRisks(dataset, nights, now) {
       verdict: `No delivery for ${formatDuration(now - committed_at)}`,
       text: `The latest delivery was committed ${formatAge(committed_at, now)}.`,
     },
+    isReverted && {
+      tone: "warning",
+      verdict: "The latest delivery was reverted",
+      text: "The latest delivery was reverted, but its published results still have its rows.",
+    },
     under_replicated_count > 0 && {
       tone: "failure",
-      text: `${formatCount(under_replicated_count, "block")} with ${dataset.replica_count > 1 ? `fewer than ${dataset.replica_count} copies` : "no copy"}.`,
+      text: `${formatCount(under_replicated_count, "block")} with ${dataset.replica_count > 1 ? `fewer than ${dataset.replica_count} copies, or with none` : "no copy"}.`,
     },
     single_zone_count > 0 && { tone: "warning", text: `${formatCount(single_zone_count, "block")} in fewer than two zones.` },
     absent_member_count > 0 && {
