@@ -58,6 +58,13 @@ A round takes about 240 ns for each row: half in the dense products of 56 lanes,
 Local B-splines would have 16 nonzeros instead of 47, for an estimated 80 ns; not built. The small case would still
 miss, because its other steps take more than 0.23 s.
 
+Three later runs of the small case, which did alternate, gave 0.78 (0.88) s against 6.11 (6.15), or 7.9 times. The requirement is thus 0.31 s.
+Of the 0.78, the pass `laplace` takes 0.20, three rounds 0.19, the summary and the pilot 0.15, and the coordinator and the client the other 0.24.
+That pass costs 900 ns for each row in NumPy, against 260 for a round. Even without it the fit would take 0.58 s, so 20 times needs
+local bases in every pass and a faster search together. Neither is built.
+
+The credibility search, in three later alternating runs, took 7.6 (8.5) s against 105 (106) of 0.5.0.
+
 What did not help:
 
 - Repeating whole policies gave a false ratio of 56, because workers merge equal rows.

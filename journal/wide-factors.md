@@ -51,7 +51,8 @@ are from a profile of that fit.
 A trial now takes 0.34 s: the two kernels, and the solution for the 60 columns of the border. With BLAS on the large
 supernodes it might take half of that, which is a sixth of the fit. The rest is spread over the passes, the checksum and the labels.
 
-`compare` of two such fits visited every factor and term for each of its 100,000 contrasts. It now looks the terms up once for each factor.
+`compare` of two such fits visited every factor and term for each of its 100,000 contrasts. It now looks the terms up once for each factor,
+and takes 5.6 s (worst of three 6.2), against 6.7 in one run before. The report is unchanged at 5.1 s (5.8), and verifies the fit twice.
 A checksum of the coefficients' text, instead of their values, took 0.31 s instead of 0.39, and was dropped.
 
 Wide fits omit the [Laplace term](smooths.md#the-quadratic-model-is-not-enough), which needs each row's leverage. The
@@ -78,25 +79,29 @@ parameters, for which it reserves 315, and by 394 MiB with 230, for which it res
 
 ## Measurements
 
-`benchmarks/wide_factors.py`, with 10 million rows and 10,000 × 3,000 levels on 3 workers, median (worst) of 3. The large
-cases have 50 million rows and 40,000 × 10,000 levels on one worker, and 2 runs and 1. Drifts and errors are against the
-exact pooled fit, with the whole cross table. Every strength was within 0.03% of its exact update.
+`benchmarks/wide_factors.py`, with 10 million rows and 10,000 × 3,000 levels on 3 workers, median (worst) of 3, at a load of 14 to 38. The large
+cases have 40,000 × 10,000 levels: with 50 million rows on one worker, or 4 million on three for BYM. Drifts and errors are against the
+exact pooled fit, with the whole cross table. Every strength that was compared was within 0.03% of its exact update.
 
-| Case | Rounds (allowed) | Bound | Drift | Largest error of a standard error | Seconds | MB from a worker |
-|---|---|---|---|---|---|---|
-| `random` | 7 (10) | 0.0056 | 6e-7 | 0.06% | 2.15 (2.22) | 5.2 |
-| `by-region` | 7 (10) | 0.0055 | 7e-7 | 0.06% | 2.03 (2.08) | 3.1 |
-| `unscaled` | 6 (7) | 0.0011 | 9e-6 | 0.05% | 2.26 (2.52) | 5.3 |
-| `nested` | 7 (10) | 0.0090 | 6e-7 | 0.06% | 2.70 (2.80) | 5.2 |
-| `bym` | 8 (10) | 0.0006 | 6e-8 | 0.06% | 4.77 (5.37) | 5.4 |
-| `unshrunk` | 7 (9) | 0.0083 | 4e-4 | 0.26% | 2.71 (3.15) | 5.0 |
-| `fleets` | 8 (14) | 0.0018 | 1e-7 | 0.14% | 2.72 (3.11) | 5.4 |
-| `large` | 7 (9) | 0.0037 | 5e-7 | 0.10% | 12.5 (14.3) | 18.9 |
-| `large-unshrunk` | 7 | 0.0080 | Not compared | | 15.8 | 36.2 |
+| Case | Rounds (allowed) | Product exchanges | Bound | Drift | Largest error of a standard error | Seconds | MB from a worker |
+|---|---|---|---|---|---|---|---|
+| `random` | 7 (10) | 2 | 0.0056 | 6e-7 | 0.05% | 2.60 (2.78) | 5.8 |
+| `by-region` | 7 (10) | 2 | 0.0055 | 7e-7 | 0.05% | 2.34 (2.37) | 3.0 |
+| `unscaled` | 6 (7) | 2 | 0.0012 | 9e-6 | 0.08% | 2.45 (2.46) | 5.8 |
+| `nested` | 7 (10) | 2 | 0.0090 | 6e-7 | 0.05% | 2.19 (2.32) | 5.9 |
+| `bym` | 8 (10) | 2 | 0.0006 | 6e-8 | 0.05% | 3.84 (4.02) | 6.0 |
+| `unshrunk` | 7 (9) | 4 | 0.0083 | 4e-4 | 0.08% | 2.58 (2.65) | 5.9 |
+| `fleets` | 8 (14) | 15 | 0.0018 | 1e-7 | 0.21% | 4.60 (4.72) | 9.8 |
+| `large` | 7 (9) | 2 | 0.0037 | Not compared | | 9.9 (10.5) | 21.6 |
+| `large-unshrunk` | 7 | 4 | 0.0080 | Not compared | | 11.5 (12.0) | 21.8 |
+| `large-bym` | 6 | 2 | 0.0012 | Not compared | | 9.7 (10.3) | 28.5 |
 
-The target of 22 MB is met with credibility, and missed by the hubs of two unshrunk factors. In the large case, the
-coordinator peaked at 623 MiB. Once its columns were cached, a border round added about 140 MiB to each of the worker's
-processes, which `estimate_matrix_bytes` now counts.
+The comparison of `large` was stopped after 11 minutes. Before the products, it had given a drift of 5e-7 and errors within 0.10%.
 
-The [peers](../docs/performance.md#wide-factors) ran once each, right after the cluster: glmmTMB took 145 times as long, `bam`
-165, glum 110 and pyfixest 26. The requirement was 20 and the goal 50. R had Debian's reference BLAS.
+The rounds exclude the exchanges of products, each of which reads all rows and costs about as much as a round without a border. They made
+`fleets` slower, from 2.7 s, and added 2.7 MB to `large`. The target of 22 MB for 50 million rows is met, with little margin. `large-bym` has few claims, so it
+needs a third border. The coordinator peaked at 733 MiB with 50,000 parameters, and at 1,119 MiB with the 90,000 of `large-bym`.
+
+The [peers](../docs/performance.md#wide-factors) alternated with the cluster: glmmTMB took 147 times as long, `bam`
+121 and pyfixest 26. glum takes almost four minutes, so its one run was earlier, and is 160 times the present time. The requirement was 20 and the goal 50.
+R had Debian's reference BLAS.
