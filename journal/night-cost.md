@@ -35,6 +35,17 @@ segments and their plans, and a task that reads only claims has no steps. The ev
 | The severity models' rounds | 1.5 |
 | The event loop | 1.4 |
 
+## Result
+
+Three runs of `dense_workers.py --cases night` alternated with the commit before these changes. All 18 fits were checked. The figures are median (worst).
+
+| One model | Before | With idle work | After | With idle work |
+|---|---|---|---|---|
+| The first night | 2.4 (2.7) | 3.7 (4.0) | 1.7 (2.3) | 2.6 (3.3) |
+| The second | 2.5 (2.6) | 4.0 (4.5) | 1.7 (1.7) | 2.7 (3.5) |
+
+The nights of 50 models have no checked run after the changes. On a core that the coordinator shared, they took 20.6 and 21.5.
+
 ## What stands in the way
 
 Of one model's night, the hashes take about 0.65 and the new tables of claims 0.3. A hashed row costs 85 ns:

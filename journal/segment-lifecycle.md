@@ -65,6 +65,7 @@ lost most of its rows.
 
 A wide table packs the columns of the last 40 days' jobs. A narrow one is packed whole, which raises a risk that layouts did not have: one column that changes in every month
 prevents all merging. The first build therefore matches 65,536 rows of two months by an identifier or another distinct column, and omits the columns that differ.
+The two are at most three months apart. At first they were any two files of the first series, so on a tenth of 100 machines a renewal lay between them, and the first fit packed all rows again.
 
 If a job needs such a column, the new segments have over 2.5 times the merged rows of the old ones. The column is then *costly*: both sets stay, other jobs keep the small one,
 and the large one goes after two days. Packing only the columns of recent jobs was rejected, since each new predictor would cost a decode of everything.
@@ -135,5 +136,6 @@ A refit from stored sums may open no segment, so the idle work also renews the t
 A builder's limit is 384 MiB and half of the cache's free space, up to 1 GiB. With a fixed 1 GiB, the second night at 400 million rows peaked at 3.9 GiB.
 The limit covers its table and its staged rows, and the measured peak is up to twice that. At first a builder got all free space, reserved none of it, and inherited the buffers of
 its predecessor. On 100 machines, borrowed columns filled the same space, and 12 workers were killed for lack of memory. A builder now reserves its peak in the cache, which evicts columns.
+That lowered the peak of packing 400 million rows again beside their old segments from 3.37 to 2.89 GiB. With a cache that was kept full of columns, the first commit peaked at 2.82.
 A finished builder kept 350 MB in reference cycles, which a worker seldom collects, so a build now ends with a collection.
 The peak at 400 million rows is now 2.83 to 2.89 GiB, in the first commit.
