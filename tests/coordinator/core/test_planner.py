@@ -183,3 +183,22 @@ def test_owner_is_lost_during_a_first_plan(monkeypatch, worker, absence_seconds,
     owners = list_owners(cluster.create_plan(snapshot))
     assert len(owners) == len(blocks)
     assert (worker in owners.values()) == stays_owner
+
+
+def test_new_ranges_are_cached_until_the_blocks_or_the_parts_change():
+    cluster, blocks = create_ring(4, 40)
+    snapshot = Snapshot("claims", "first", tuple(blocks))
+
+    def find_new_ranges(new_blocks):
+        plan, ids = cluster.create_plan(snapshot), frozenset(block.id for block in new_blocks)
+        ranges = run_steps(cluster.planner.find_new_ranges(plan, ids, snapshot, cluster.locations))
+        expected = [sorted(rows for rows in part if rows[0] in ids) for _, part in plan.parts]
+        assert list(map(sorted, ranges)) == expected
+        return ranges
+
+    first = find_new_ranges(blocks[:10])
+    find_new_ranges([])
+    assert find_new_ranges(blocks[:10]) is first
+    assert find_new_ranges(blocks[5:15]) != first
+    cluster.registry.remove_worker("w0")
+    assert len(find_new_ranges(blocks[5:15])) == 3

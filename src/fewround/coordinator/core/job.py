@@ -206,7 +206,8 @@ class JobRun:
         self._covers_snapshot = request.block_ids is None
         if request.block_ids is not None:
             plan = yield from plan.select_blocks(request.block_ids, snapshot, locations)
-        new_ranges, _ = yield from plan.find_ranges(request.new_block_ids, snapshot, locations)
+        new_ids = request.new_block_ids
+        new_ranges = yield from planner.find_new_ranges(plan, new_ids, snapshot, locations)
         coverage = RowCoverage(token, plan.unassigned_rows, (part for _, part in plan.parts))
         self.exchange = ExchangeRun(
             self.job, request, coverage, self._registry, locations, self._budget

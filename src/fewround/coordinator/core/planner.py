@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass
 from itertools import chain, count, islice
+from typing import NamedTuple
 
 from fewround.coordinator.core import owners, work_budget
 from fewround.coordinator.core.balancing import Shares, assign_evenly
@@ -71,6 +72,12 @@ class AssignmentPlan:
         return selected, unassigned
 
 
+class _FoundRanges(NamedTuple):
+    block_ids: Set[str]
+    parts: list[tuple[str, Part]]  # they compare by identity
+    ranges: Sequence[Sequence[RowRange]]
+
+
 class AssignmentPlanner:
     def __init__(self, registry: WorkerRegistry, budget: WorkBudget) -> None:
         self.cached_block_ids: dict[str, Sequence[str]] = {}  # by worker, from its registration
@@ -83,6 +90,7 @@ class AssignmentPlanner:
         self._hashed: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self._shares: defaultdict[str, Shares] = defaultdict(Shares)  # of the same rows
         self._turns = count()
+        self._found_ranges: dict[str, _FoundRanges] = {}  # by dataset; see `find_new_ranges`
 
     def inherit_plans(self, standby: "AssignmentPlanner") -> None:
         """Continue from the state of `standby`, whose `BlockLocations` must be used from now on."""
@@ -153,6 +161,26 @@ class AssignmentPlanner:
         parts = create_parts(assignment)
         hashed.update({name: part.row_count for name, part in parts})
         return AssignmentPlan(parts, unassigned_rows)
+
+    def find_new_ranges(
+        self,
+        plan: AssignmentPlan,
+        block_ids: Set[str],
+        snapshot: Snapshot,
+        locations: BlockLocations,
+    ) -> Generator[int, None, Sequence[Sequence[RowRange]]]:
+        """Return the ranges of `block_ids` in each of `plan.parts`.
+
+        The last result is cached, since all refits of a run have equal `block_ids` and parts.
+        """
+        if not block_ids:
+            return [()] * len(plan.parts)
+        found = self._found_ranges.get(snapshot.dataset)
+        if not (found and found.parts == plan.parts and found.block_ids == block_ids):
+            ranges, _ = yield from plan.find_ranges(block_ids, snapshot, locations)
+            found = _FoundRanges(block_ids, plan.parts, ranges)
+            self._found_ranges[snapshot.dataset] = found
+        return found.ranges
 
     def prepare_plan(self, snapshot: Snapshot, locations: BlockLocations) -> Work:
         """Compute in advance what a job on `snapshot` needs, unless a worker may yet return."""
