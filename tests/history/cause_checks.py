@@ -11,7 +11,7 @@ BLOCK_CODES = ("unreachable_blocks", "unreadable_block")
 # A restarted coordinator has no connection to any worker at first.
 DISCONNECTING_ACTIONS = (
     *("kill_leader", "kill_coordinators", "replace_store", "upgrade"),
-    *("stop_leader", "lose_zone"),
+    *("stop_leader", "zone_failover"),
     *("kill_relays", "pause_relays"),  # their workers have no other connection to the leader
 )
 WRITE_FAILURE_ACTIONS = ("fill_disk", "fail_writes")

@@ -55,12 +55,27 @@ class ClusterFaultInjector(FaultInjector):
         self.wait_until(has_leader, f"A leader other than {former}")
         return statuses[-1]["leader"]
 
+    def wait_for_ready_workers(self, names, former):
+        """Wait until a leader other than `former` reports each of `names` as ready."""
+
+        def has_ready_workers():
+            if not (status := self.read_status()) or status["leader"] == former:
+                return False
+            return names <= {item["name"] for item in status["workers"] if item["state"] == "ready"}
+
+        self.wait_until(has_ready_workers, f"The connection of {sorted(names)} to a new leader")
+
     def inject_zone_loss(self):
-        """Kill or pause a zone's workers, with the leader and an etcd member."""
+        """Kill or pause a zone's workers, with the leader and an etcd member.
+
+        Only the failover excuses a refusal for rows that another zone has.
+        """
         index = self.generator.randrange(ZONE_COUNT)
         names = [self.wait_for_leader(), self.cluster.list_nodes("etcd")[index]]
         names += self.disks.workers[index::ZONE_COUNT]
-        self.generator.choice([self.kill_nodes, self.pause_nodes])("lose_zone", names)
+        with self.recorder.record_event("fault", action="zone_failover", nodes=[]):
+            self.generator.choice([self.kill_nodes, self.pause_nodes])("lose_zone", names)
+            self.wait_for_ready_workers(set(self.disks.workers) - set(names), former=names[0])
         self.wait_for_progress("lose_zone")
 
     def inject_rolling_restart(self):

@@ -28,6 +28,7 @@ LOG_EVENTS = (
     *("ranges_released", "relay_ended", "relay_unresponsive", "subtotal_lost"),
     *("child_ended", "child_unresponsive", "Traceback"),
     *("segments_built", "segment_not_built", "sums_not_stored"),
+    *("merged_rows_selected", "local_checkpoint_written", "checkpoint_loaded"),
     *("leader_slow", "worker_slow", "worker_recovered", "exchange_log_diverged"),
 )
 

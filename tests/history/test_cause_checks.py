@@ -81,3 +81,24 @@ def test_without_disks_only_a_later_delivery_is_a_cause(path, is_allowed):
     )
     job = create_refused_job("uncommitted_changes", [path], finished_at=20, observed_at=20)
     assert (explain_false_refusal(history, job) is None) == is_allowed
+
+
+@pytest.mark.parametrize(
+    ("holder", "failover_end", "is_allowed"),
+    [("lost", 3, True), ("other", 6, True), ("other", 3, False)],
+    ids=["only in the lost zone", "during the failover", "after the failover"],
+)
+def test_zone_loss_excuses_no_refusal_for_rows_of_another_zone(holder, failover_end, is_allowed):
+    block = {"path": "a", "id": "old", "row_count": 1}
+    fault = {"type": "fault", "start": 2}
+    history = History(
+        [
+            {"type": "delivery", "snapshot": "second", "blocks": [block], "start": 0, "end": 1},
+            {"type": "disk", "worker": holder, "start": 0, "end": 0, "files": {"a": ["old", 0, 1]}},
+            fault | {"action": "lose_zone", "nodes": ["lost"], "end": 60},
+            fault | {"action": "zone_failover", "nodes": [], "end": failover_end},
+        ]
+    )
+    job = create_refused_job("unreachable_blocks", ["a"], finished_at=20, observed_at=20)
+    job.submission["delay_timeout"] = 3
+    assert (explain_false_refusal(history, job) is None) == is_allowed

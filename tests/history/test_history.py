@@ -34,6 +34,9 @@ def test_promises_hold_under_faults(
     assert summary["fits_during_a_fault"] > 0
     assert summary["snapshots"] > 1
     assert summary["leader_epochs"] > 1
+    if identity == "key":
+        assert summary["log_events"]["merged_rows_selected"] > 0
+        assert summary["log_events"]["checkpoint_loaded"] > 0
     assert not has_nightly_dataset or summary["nightly"]["checked_refits"] > 0
 
 

@@ -1,7 +1,8 @@
 """With this directory on PYTHONPATH, the nodes of a small cluster take the paths of a large one.
 
 Workers connect through relays, tasks run in steps whose last ranges replicas can take, and a block
-has several stored sums. Each released range is logged, so that a run can count them.
+has several stored sums. Workers pack segments, and coordinators restart from checkpoints. Each
+released range, loaded checkpoint and pass over merged rows is logged, so that a run can count them.
 """
 
 import importlib
@@ -13,6 +14,9 @@ LIMITS = {
     "coordinator.relays.listener": {"_DIRECT_WORKER_COUNT": 0, "_MAXIMUM_DEFAULT_RELAY_COUNT": 2},
     "coordinator.core.offers": {"_MINIMUM_RANGE_ROWS": 1000},
     "coordinator.core.scheduler": {"_MINIMUM_PART_ROWS": 5000},
+    "coordinator.leadership.checkpoints": {"_MINIMUM_BLOCK_COUNT": 0},
+    "coordinator.leadership.standby": {"_CHECKPOINT_POLL_SECONDS": 0.1},
+    "worker.segment_builds": {"MINIMUM_ROW_COUNT": 1000},
     "worker.tasks": {"_MINIMUM_STEP_ROWS_PER_CORE": 1000},
     "passes.stored_results": {"ENTRY_ROW_COUNT": 2**16},
 }
@@ -49,6 +53,35 @@ def log_releases():
     TaskService.release_ranges = release_and_log
 
 
+def log_loaded_checkpoints():
+    from fewround.coordinator.leadership.checkpoints import Checkpoints
+
+    load_checkpoints = Checkpoints.load_checkpoints
+
+    def load_and_log(checkpoints):
+        load_checkpoints(checkpoints)
+        if checkpoints.tables:
+            print("checkpoint_loaded", flush=True)
+
+    Checkpoints.load_checkpoints = load_and_log
+
+
+def log_merged_rows():
+    from fewround.worker.segments.task_segments import TaskSegments
+
+    select_segments = TaskSegments.select_segments
+
+    def select_and_log(segments, *arguments):
+        selections, other_ranges = select_segments(segments, *arguments)
+        if any(2 * item.segment.merged_row_count < item.row_count for item in selections):
+            print("merged_rows_selected", flush=True)
+        return selections, other_ranges
+
+    TaskSegments.select_segments = select_and_log
+
+
 if NODE_MODULES & set(sys.orig_argv):
     apply_limits()
     log_releases()
+    log_loaded_checkpoints()
+    log_merged_rows()
