@@ -90,3 +90,9 @@ after two minutes. It now only reorders the terms, so one pooled fit checks them
   night's fit, because 2% of the files touch every worker.
 - Rejected by reasoning: naming an earlier task's ranges by a digest leaves a connection's first fit
   linear in the file count.
+
+## The new ranges of a run's refits
+
+Each refit of a run searched the same parts for the same new blocks. The planner now keeps each dataset's last result, for equal block ids and identical parts. With 800 workers and 6,400 new files
+on a busy machine, the first search took 232 ms of CPU time, and each further one takes at most 1 ms. The plan of the commit's exchange took 39 to 98 ms there. Half of that is
+`assign_evenly`, and no single step dominates it, so it is unchanged.
