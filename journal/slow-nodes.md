@@ -39,3 +39,24 @@ The leader's clock has ticks of 25 ms, so most short tasks take no time on it. T
 One task adds at most 1 s, so that a pause or a cold cache is not enough.
 
 A sudden loss of speed no longer changes a worker's measured speed, so its rows stay its own. A worker that was never fast, such as a small machine, still gets fewer rows.
+
+## Why the throughput fell after the worker was known to be slow
+
+`resilience.py --cases slow-worker` gave 78%, 82%, 91% and 82% in the first 15 s, and then only 71%, 64%, 70% and 71%. These four runs had 4 cores of a machine with a load average of 50 to 85.
+The first guess was the fixed cost of the 11 hedges of each round. They do take a third of the time of the peers' own tasks, for a twelfth of the rows. But a trace of every exchange
+showed a larger cost: for 3 to 5 s, most workers were suspects, and a round had up to 84 hedges, whose rows the replicas had to decode.
+
+That looked like the machine's noise, until it came at about the 110th job of every run. A profile showed no single line. `gc.callbacks` then showed each worker's first
+garbage collection: 79,000 objects in 0.16 to 0.19 s of CPU time, and 0.4 to 0.7 s with the interpreter lock. All workers run the same jobs, so all reach the threshold of 100,000 objects together.
+The slow worker had nothing to do with it, but the benchmark's interval always contained that job.
+
+| Option | Outcome |
+|---|---|
+| Remove the reference cycles of a task | Chosen. There were four: two recursive closures, `functools.cache` of bound methods in `PartInputs`, and the guard of `TaskMemory`. No worker then collected in 369 fits. `tests/worker/test_reference_cycles.py` checks a round over segments |
+| A lower threshold in workers | Not built. It would shorten each pause, but the cycles would still keep their arrays until then |
+
+Two costs remain:
+
+- Until the worker counts as slow, which took 3 to 7 s, its queue grows and the peers are idle. A queued task is not hedged, and each heartbeat withdraws the hedges of a suspect.
+  The run with 7 s had 70% in the first 15 s. Hedging a queued task when all its other holders are idle was not built.
+- A hedge of 62,000 to 125,000 rows takes at least 10 ms, from cached columns, since a worker packs no fewer than 500,000 rows.

@@ -59,8 +59,9 @@ class PartInputs:
                 code_count = len(next(iter(group.values())).values)
                 self._add_domain(Codes("inner", index), code_count, group)
         self._values: dict[Expression, Value] = {}
-        self.get_levels = functools.cache(self._find_levels)
-        self._get_spline_table = functools.cache(self._create_spline_table)
+        # `functools.cache` of a bound method would be a reference cycle, which keeps `part`.
+        self._levels: dict[int, Levels] = {}
+        self._spline_tables: dict[Expression, tuple[list[Any], SplineTable | None]] = {}
 
     def _add_domain(self, codes: Codes | None, count: int, columns: dict[str, Column]) -> None:
         self.domains[codes] = Domain(self._design, count, columns, self._constants)
@@ -116,6 +117,11 @@ class PartInputs:
             xxhash.xxh3_128_digest(encode_value((expression, factor, types))) if is_cached else None
         )
         return ComputedColumn(names, dtype, evaluate, key)
+
+    def get_levels(self, factor_index: int) -> Levels:
+        if factor_index not in self._levels:
+            self._levels[factor_index] = self._find_levels(factor_index)
+        return self._levels[factor_index]
 
     def _find_levels(self, factor_index: int) -> Levels:
         factor = self._design.factors[factor_index]
@@ -225,7 +231,9 @@ class PartInputs:
 
     def _trace_spline(self, variable: Variable) -> Value | None:
         (argument,) = variable.expression.arguments
-        columns, table = self._get_spline_table(argument)
+        if argument not in self._spline_tables:
+            self._spline_tables[argument] = self._create_spline_table(argument)
+        columns, table = self._spline_tables[argument]
         key = variable.expression, variable.center, variable.scale
         if table is None or key not in columns or not self._is_number(argument):
             return None

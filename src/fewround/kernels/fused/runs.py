@@ -55,13 +55,13 @@ Run = FusedRun | PlainRun
 
 def split_operands(item: Input | None, operator: str) -> list[Expression]:
     """Return the operands of nested uses of `operator`."""
+    return _split_expression(item.expression, operator) if item else []
 
-    def split(node: Expression) -> list[Expression]:
-        if node.operator != operator:
-            return [node]
-        return [operand for argument in node.arguments for operand in split(argument)]
 
-    return split(item.expression) if item else []
+def _split_expression(node: Expression, operator: str) -> list[Expression]:
+    if node.operator != operator:
+        return [node]
+    return [item for argument in node.arguments for item in _split_expression(argument, operator)]
 
 
 def is_zero(design: Design, expression: Expression, constants: Mapping[str, Column]) -> bool:

@@ -177,13 +177,14 @@ def _list_products(terms: Any, left: Any, right: Any) -> list[Moment]:
 def number_operands(shape: Shape) -> tuple[Shape, list[Any]]:
     """Return `shape` with the position of each `Argument`, and the contents in that order."""
     positions: dict[Argument, int] = {}
+    return _replace_arguments(shape, positions), [argument.content for argument in positions]
 
-    def replace_arguments(node: Any) -> Any:
-        if isinstance(node, Argument):
-            return positions.setdefault(node, len(positions))
-        if not isinstance(node, tuple):
-            return node
-        items = map(replace_arguments, node)
-        return tuple(items) if type(node) is tuple else type(node)(*items)
 
-    return replace_arguments(shape), [argument.content for argument in positions]
+def _replace_arguments(node: Any, positions: dict[Argument, int]) -> Any:
+    """A recursive closure would be a reference cycle, which keeps the arguments' arrays."""
+    if isinstance(node, Argument):
+        return positions.setdefault(node, len(positions))
+    if not isinstance(node, tuple):
+        return node
+    items = [_replace_arguments(item, positions) for item in node]
+    return tuple(items) if type(node) is tuple else type(node)(*items)

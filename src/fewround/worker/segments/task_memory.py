@@ -2,7 +2,7 @@
 
 import threading
 from collections.abc import Callable, Hashable, Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
@@ -27,7 +27,7 @@ class MemoryLock:
 class TaskMemory:
     def __init__(self, lock: MemoryLock | None, entry: QueueEntry) -> None:
         """`lock` is that of the core. A build has none, since its memory includes one item."""
-        self.guard: DiskGuard
+        self.guard: DiskGuard = nullcontext
         self.has_lock = False  # the task must not pause while this is True
         self._lock, self._entry = lock, entry
         self._items: dict[Hashable, tuple[Any, int]] = {}  # with their bytes, oldest first
@@ -40,6 +40,7 @@ class TaskMemory:
             yield
         finally:
             _CURRENT.reset(token)
+            self.guard = nullcontext  # `guard` refers to this object, which would be a cycle
             self._items.clear()
             if self._lock and self.has_lock:
                 self._lock.lock.release()
