@@ -101,6 +101,15 @@ def lose_subtotals(injector, workload):
             injector.run_episode([injector.inject_leader_kill])  # the next one has new relays
 
 
+def wait_for_checkpoint(cluster):
+    """A leader writes its checkpoint only while it has no job."""
+    deadline = time.monotonic() + RECOVERY_TIMEOUT
+    while not any(cluster.state_directory.glob("coordinator*/**/checkpoints/*.blocks")):
+        if time.monotonic() > deadline:
+            raise TimeoutError("No coordinator wrote a checkpoint")
+        time.sleep(0.05)
+
+
 def run_before_upgrade(injector, workload, seconds):
     """Fit and restate files on the previous release, and upgrade while jobs are running."""
     disks, cluster, refit_share = injector.disks, injector.cluster, workload.refit_share
@@ -204,6 +213,8 @@ def run_local(
             nightly.workload.stop_clients()
         workload.stop_clients()
         workload.refit_models()  # so that the next refits find stored sums on the disks
+        if cluster.has_small_limits:
+            wait_for_checkpoint(cluster)
         injector.run_episode([injector.inject_total_kill])
         workload.refit_models()
         injector.run_episode([injector.inject_total_state_loss])
