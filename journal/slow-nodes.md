@@ -55,8 +55,9 @@ The slow worker had nothing to do with it, but the benchmark's interval always c
 | Remove the reference cycles of a task | Chosen. There were four: two recursive closures, `functools.cache` of bound methods in `PartInputs`, and the guard of `TaskMemory`. No worker then collected in 369 fits. `tests/worker/test_reference_cycles.py` checks a round over segments |
 | A lower threshold in workers | Not built. It would shorten each pause, but the cycles would still keep their arrays until then |
 
-Two costs remain:
+Four runs then gave 93%, 94%, 94% and 88% after the first 15 s, and 70%, 87%, 79% and 68% within them. The rate in those 15 s is unchanged: 2.1 to 2.5 fits a second, against 2.2 to 2.4.
+The runs did not alternate, and the later ones had a load average of 35 to 60. Two costs remain:
 
 - Until the worker counts as slow, which took 3 to 7 s, its queue grows and the peers are idle. A queued task is not hedged, and each heartbeat withdraws the hedges of a suspect.
-  The run with 7 s had 70% in the first 15 s. Hedging a queued task when all its other holders are idle was not built.
+  The run with 7 s had the 70%. Hedging a queued task when all its other holders are idle was not built.
 - A hedge of 62,000 to 125,000 rows takes at least 10 ms, from cached columns, since a worker packs no fewer than 500,000 rows.
