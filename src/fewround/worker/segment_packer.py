@@ -276,6 +276,7 @@ class _GroupWriter:
         """Return a builder's limit, and take most of its peak from the column cache."""
         cache = self._packer.cache
         if self._memory_bytes is None:
+            gc.collect()  # the arrays of an earlier or a cancelled builder are in cycles
             share = max(self._packer.memory_bytes - _BUILD_ALLOWANCE_BYTES, 0)
             share = min(share, cache.count_free_bytes() // _BUILD_PEAK_FACTOR)
             self._memory_bytes = min(self._packer.memory_bytes, _BUILD_ALLOWANCE_BYTES + share)
