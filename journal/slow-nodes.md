@@ -61,3 +61,13 @@ The runs did not alternate, and the later ones had a load average of 35 to 60. T
 - Until the worker counts as slow, which took 3 to 7 s, its queue grows and the peers are idle. A queued task is not hedged, and each heartbeat withdraws the hedges of a suspect.
   The run with 7 s had the 70%. Hedging a queued task when all its other holders are idle was not built.
 - A hedge of 62,000 to 125,000 rows takes at least 10 ms, from cached columns, since a worker packs no fewer than 500,000 rows.
+
+## Exchanges that can omit a worker
+
+A pilot's exchange closes on a quorum, but it still repeated the task of an absent or slow worker on eight peers. Each paid a task's fixed cost for a reply that the quorum did without.
+It now repeats none if the other workers have the quorum. These are three alternating runs on 16 idle cores:
+
+| Share of the throughput | Before | After |
+|---|---|---|
+| A rolling restart of the workers | 72%, 72%, 76% | 82%, 83%, 83% |
+| A slow worker, after its first 15 s | 54%, 57%, 55% | 65%, 70%, 65% |

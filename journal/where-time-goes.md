@@ -82,3 +82,75 @@ The first late worker came from the commit. It had been silent for a moment, so 
 | **The replica computes first, and the owner releases the rows only once that reply is there** | Chosen. It needs no estimate of the replica's time, and a slow replica delays nothing |
 
 Such an *offer* is a whole series, and changes no later exchange. Rows that a replica has hashed in a commit now stay with it.
+
+## The second table
+
+This is commit 70af35fc, with offers, [private segments](segment-lifecycle.md), [a cheaper night](night-cost.md) and [less time in the leader](coordination-time.md). They ran only together
+here. The book had grown by four nights to 41.6 billion rows, and each night's new files do not merge. So a worker had about 25% more merged rows than at the first commit.
+
+| Seconds | First build, 40 billion rows | This build, 41.6 billion | 0.5.0, 41.2 billion |
+|---|---|---|---|
+| First commit | 170 | 182 | 190 |
+| First fit | 34 | 11.3 | 146 |
+| The next three fits | 34, 20, 21 | 4.1, 5.7, 4.4 | 116, 89 |
+| A new formula after idle time | 4.4 (7.9) | 4.8 (6.1), of nine | 111 and 83, after a restart |
+
+**Offers removed the cascade, but the loaded fit is no faster: 4.8 s, or about 20 times the limit.** The leader's part fell from 1.0 to 0.5 s, of which 0.1 s is the
+client's decoding that the benchmark no longer times. The tails grew.
+
+| Phase | Sent | 50% | 90% | Last | Computing | Sending | Disk | Stolen | Waiting for its task | Waiting for other workers |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Sample and summary | 0.06 | 0.21 | 0.28 | 0.46 | 65% | 4% | 0% | 3% | 1% | 27% |
+| First round | 0.47 | 1.04 | 1.29 | 2.28 | 63% | 5% | 0% | 4% | 2% | 27% |
+| Second round | 2.29 | 3.12 | 3.54 | 4.41 | 66% | 5% | 0% | 4% | 1% | 24% |
+| The result is saved and returned | | | | 4.83 | | | | | | |
+
+A typical worker computed for 1.4 s, and the tails were 2.0 s. The last worker of the first round lost 1.0 s to its host. That of the second needed 1.8 core-seconds instead of 0.74,
+and still answered for 405 million rows. So offers took few or none of their rows, and why is not known. The first build's tails were half as long, so offers may have lost a gain of the earlier releases.
+
+## Memory
+
+Private segments cannot be reclaimed, as mapped ones could. The first build lost no worker, and the next two did.
+
+| Build | Workers that the kernel killed | Peak of the others, GB | Cause |
+|---|---|---|---|
+| 70b6f58c | 12 | 2.9 to 3.8 | A build's memory was not counted against the cache |
+| 70af35fc | 7 | 2.8 to 3.7 | Probably reference cycles. On the next build, a probe's collection freed over 200 MB in 89 of 240 trials, each during a build |
+| 4dbee84d, which collects before each builder | None, in one night and a fit after a restart | 2.6 to 3.4 | |
+
+The last run had no first commit, so it is the weakest of the three tests. A build still takes its memory beside a cache that is full of segments.
+
+In the run of 70b6f58c, a tenth of the workers also packed all rows again in the first fit, which took 96 s. The commit had cut a series, so the two files that a worker
+compared were a year apart, and the renewal between them made four predictors seem to change in every month. With a dead worker and no replicas' segments, fits took 11 to 15 s.
+
+## The third table: segments that exceed the cache
+
+After eight nights, at 43.2 billion rows, a worker's own segments were about 2.2 GB by their growth, and its cache 2.1 GB. This is commit 4dbee84d, 40 s after a restart of all nodes.
+**The night took 14.1 s, and three fits 40, 37 and 26 s.** The first fits of 50 models had not ended after 150 s. An unrelated job was delayed during the night, and had the workers scan every second.
+
+| Phase of the night | Sent | 50% | 90% | Last | Computing | Sending | Disk | Stolen | Waiting for its task | Waiting for other workers |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Hashes of the new rows | 1.81 | 3.44 | 4.33 | 5.10 | 62% | 8% | 1% | 3% | 0% | 27% |
+| Round, with stored sums | 1.85 | 7.26 | 9.05 | 10.95 | 41% | 7% | 1% | 3% | 11% | 38% |
+| Statistics of the delivery's parts | 11.00 | 11.40 | 11.70 | 12.08 | 54% | 5% | 0% | 3% | 2% | 35% |
+| Statistics of the delivery | 12.10 | 12.58 | 12.94 | 13.17 | 54% | 5% | 0% | 4% | 2% | 35% |
+| The result is saved and judged | | | | 14.08 | | | | | | |
+
+A typical worker had 2.7 tasks in that round, with 477 million rows instead of its own 432, and 4 tasks in a fit's first exchange. So the leader repeated or moved many tasks, and
+replicas read 0.3 to 1 GB for them. The restart and the full cache were not separated. 0.5.0's one night took 15.6 s, at 41.6 billion rows and without a restart.
+
+**No night of the later builds was timed within the cache.** The kills of 70af35fc stopped that run, and it had no further nights. Fits while a worker fails were not timed on purpose either.
+
+All 49 saved results passed `verify`. Those with equal rows and response differed by at most 0.0005 standard errors, which includes 0.5.0's. None was recomputed from the files.
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| The cache holds 400 million policy-months with little to spare, and a worker past it is far slower | 4.8 s at 41.6 billion rows, and 26 to 40 s at 43.2 |
+| Hedges and takeovers still assume that a replica needs 80 ns for a row | 4 tasks for each worker in the third run |
+| Offers do not end the tail of a round. A task's step is a whole segment of up to 156 million rows, which cannot be released once it has begun | Tails of 0.9 to 1.0 s after rounds whose median is 0.6 to 0.8 s |
+| A task that reads monthly files computes month by month, so it has started every offered series | An independent tester (a model) saw no release in over 40 scoring jobs |
+| Two whole rounds | 1.25 of a typical worker's 1.4 core-seconds, against a limit of 0.2 |
+| A night's hashes decode all 70 columns | 1.4 core-seconds, against a limit of 0.5 for the whole night |
+| The first commit has five exchanges, and each waits for its slowest worker | Workers computed for 49% of its 170 s |
