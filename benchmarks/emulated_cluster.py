@@ -24,12 +24,15 @@ _PROBE_SECONDS = 0.01
 
 
 class EmulatedCluster(contextlib.ExitStack):
-    def __init__(self, root, dataset, uses_etcd=False, relay_count=None, **data_options):
+    def __init__(self, root, dataset, uses_etcd=False, relay_count=None, data=None, **data_options):
+        """`data` replaces the result of `generate_data`, which `data_options` otherwise set."""
         super().__init__()
         self.dataset, self.directory = dataset, root / "deployment"
         self.config = self.directory / "cluster.json"
         options = {"rows": REAL_ROW_COUNT, "file_rows": REAL_ROW_COUNT} | data_options
-        self.data_root, self.truth = generate_data(root, workers=1, claim_rate=0.5, **options)
+        self.data_root, self.truth = data or generate_data(
+            root, workers=1, claim_rate=0.5, **options
+        )
         self.coordinators = {}  # the processes, by name
         self.leader_name = None
         ports = iter(self.enter_context(reserve_ports(9)))

@@ -15,6 +15,7 @@ from pathlib import Path
 import psutil
 from emulated_cluster import EmulatedCluster
 from emulated_workers import EmulatedDataset
+from jobs.book import WIDE_FORMULA, Book
 from nights.emulated import load_result, run_commands, wait_for_idle_coordinators
 from support import DATASET
 
@@ -27,6 +28,7 @@ FORMULAS = {
     # The cross table of two factors is dense.
     "2000-crossed": f"{MAIN_FORMULA} + C(territory) + C(hash(policy_id) % 1542)",
     "wide": f"{MAIN_FORMULA} + C(hash(policy_id) % 30000, credibility=50)",
+    "40000x10000": WIDE_FORMULA,  # needs --book
 }
 _FILES_PER_WORKER = 50
 _MEMORY_POLL_SECONDS = 0.05
@@ -85,10 +87,17 @@ def main():
     parser.add_argument("--rows", type=float, default=4e10)
     parser.add_argument("--real-rows", type=int, default=400_000)
     parser.add_argument("--relays", type=int)
+    parser.add_argument("--book", type=Path, help="keeps --real-rows of jobs/book.py for the sums")
     arguments = parser.parse_args()
     file_rows = int(arguments.rows) // (_FILES_PER_WORKER * arguments.workers)
     dataset = EmulatedDataset(arguments.workers, _FILES_PER_WORKER, file_rows, 0)
     data = {"rows": arguments.real_rows, "file_rows": arguments.real_rows, "territory": True}
+    if arguments.book:
+        book = Book(
+            arguments.book, "monthly", arguments.real_rows, peril_count=0, has_wide_factors=True
+        )
+        book.write_stages("base")
+        data = {"data": (book.root / "base", None)}
     with (
         tempfile.TemporaryDirectory() as name,
         EmulatedCluster(Path(name), dataset, False, arguments.relays, **data) as cluster,

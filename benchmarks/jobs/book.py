@@ -18,7 +18,7 @@ from support import DATASET
 
 from fewround.synthetic.generator import Population
 from fewround.synthetic.layout import get_worker_name, plan_delivery, plan_files
-from fewround.synthetic.portfolio import MAIN_FORMULA
+from fewround.synthetic.portfolio import MAIN_FORMULA, REGION
 from fewround.synthetic.settings import Settings
 
 STAGES = ("base", "night-1", "night-2", "late-claims")
@@ -36,6 +36,11 @@ FREMTPL_GROUPS = (  # each comes from another random policy, so that rows do not
     ("DrivAge", "BonusMalus"),
     ("Exposure",),
 )
+POSTCODE_COUNT, VEHICLE_MODEL_COUNT = 40_000, 10_000
+WIDE_FORMULA = (  # with exposure="exposure" and no other option
+    f"{MAIN_FORMULA} + C(postcode, credibility=auto) + C(vehicle_model, credibility=auto)"
+)
+WIDE_DEVIATIONS = {"postcode": 0.15, "vehicle_model": 0.12}  # of the true log effects
 
 
 @dataclass(frozen=True)
@@ -49,6 +54,7 @@ class Book:
     writer: str = "pyarrow"
     seed: int = 0
     fremtpl_path: Path | None = None
+    has_wide_factors: bool = False  # adds the columns of `WIDE_FORMULA`
 
     @property
     def formula(self):
@@ -59,6 +65,8 @@ class Book:
         return Path(self.directory) / (
             f"{self.layout}-{self.row_count / 1e6:g}m-workers={self.worker_count}"
             f"-skew={self.size_skew}-perils={self.peril_count}-{self.writer}-seed={self.seed}"
+            + "-wide"
+            * self.has_wide_factors
         )
 
     def list_files(self, stage):
@@ -150,7 +158,33 @@ def create_population(book):
         rare_share=min(max(RARE_CLAIM_COUNT / claim_count, 1e-4), 0.1),
         seed=book.seed,
     )
-    return Population(settings)
+    return (WidePopulation if book.has_wide_factors else Population)(settings)
+
+
+class WidePopulation(Population):
+    """Each policy has one postcode of its region and one vehicle model, with skewed shares."""
+
+    def __init__(self, settings):
+        generator, counts = np.random.default_rng(0), (POSTCODE_COUNT, VEHICLE_MODEL_COUNT)
+        self.wide_effects = {
+            name: generator.normal(0, deviation, count)
+            for (name, deviation), count in zip(WIDE_DEVIATIONS.items(), counts, strict=True)
+        }
+        super().__init__(settings)
+
+    def draw_features(self, random, size, region_quantiles):
+        columns = super().draw_features(random, size, region_quantiles)
+        regions, region_count = columns[REGION.name].astype(np.int32), len(REGION.effects)
+        shares = random.random((2, size)) ** 2
+        counts = (POSTCODE_COUNT - 1 - regions) // region_count + 1
+        return columns | {
+            "postcode": (shares[0] * counts).astype(np.int32) * region_count + regions,
+            "vehicle_model": (shares[1] * VEHICLE_MODEL_COUNT).astype(np.int32),
+        }
+
+    def compute_predictor(self, columns):
+        effects = (values.take(columns[name]) for name, values in self.wide_effects.items())
+        return sum(effects, super().compute_predictor(columns))
 
 
 def draw_amounts(generator, count):
