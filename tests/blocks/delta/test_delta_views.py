@@ -85,6 +85,35 @@ def test_a_file_is_not_live_until_its_vector_arrives(data):
     assert (data.scan_problems(), read_live_values(data)) == ({}, [11, 12, 13])
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_live_block_is_not_held_after_its_vector_is_lost(data, is_deleted, is_restarted):
+    editor, action = create_table(data)
+    editor.delete_rows(action, [0])
+    (file,), (vector,) = list_live_files(data), data.directory.rglob("*.bin")
+    content = vector.read_bytes()
+    vector.write_bytes(content[:-5] + b"\xff" + content[-4:])
+    if is_deleted:
+        vector.unlink()
+    data = DataDirectory(data.root) if is_restarted else data
+    assert "deletion vector" in data.scan_problems()[action["path"]]
+    assert file.block_id not in {x.block_id for x in data.scanner.scan_dataset(DATASET).files}
+    assert data.scanner.find_files(DATASET, file.block_id) == []
+    assert not any(x.is_live for x in data.scanner.list_version_files(DATASET, 1).files)
+    vector.write_bytes(content)
+    assert (data.scan_problems(), list_live_files(data)) == ({}, [file])
+
+
+def test_a_vector_that_is_deleted_before_the_next_version_arrives_is_remembered(data):
+    editor, action = create_table(data)
+    editor.delete_rows(action, [0])
+    (file,), (vector,) = list_live_files(data), data.directory.rglob("*.bin")
+    vector.unlink()
+    assert list_live_files(data) == []
+    editor.delete_rows(editor.list_live_actions()[0], [0, 1])
+    assert (read_live_values(data), data.read_values(file, "x")) == ([12, 13], [11, 12, 13])
+
+
 def test_a_vector_outside_the_table_is_not_read(data):
     editor, action = create_table(data)
     editor.delete_rows(action, [0], "p")

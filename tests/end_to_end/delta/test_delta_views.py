@@ -65,12 +65,18 @@ def test_nights_with_deletes_renames_and_a_compaction(cluster):
 
 
 @pytest.mark.parametrize("pattern", ["*.bin", "*.parquet"])
-def test_a_lagging_replica_does_not_supply_an_outdated_block(cluster, pattern, tmp_path):
-    name = f"lagging{pattern[1:]}"
+@pytest.mark.parametrize("is_scanned", [False, True])
+def test_a_lagging_replica_does_not_supply_an_outdated_block(
+    cluster, is_scanned, pattern, tmp_path
+):
+    name = f"lagging{int(is_scanned)}{pattern[1:]}"
     editor, directory = create_table(cluster, name), cluster.data_root / "primary" / name
     editor.delete_rows(editor.list_live_actions()[0], range(1000))
     rows = read_delta_rows(editor.table)
     path = min(directory.rglob(pattern))
+    if is_scanned:  # the worker reads the new version while it is complete
+        with pytest.raises(RefusalError, match="not committed"):
+            check_fit(cluster, name, rows)
     path.rename(tmp_path / "absent")
     assert get_obstacle(cluster, name, table_versions=1)[0] == "missing_blocks"
     (tmp_path / "absent").rename(path)

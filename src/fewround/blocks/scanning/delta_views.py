@@ -5,6 +5,7 @@ Each combination that the log has had is a block of its own, so earlier snapshot
 
 import os
 import posixpath
+from collections.abc import Container
 from contextlib import suppress
 from functools import partial
 from itertools import product
@@ -12,7 +13,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from fewround.blocks.checksums import FileChangedError, VerifiedFile, open_regular_file
+from fewround.blocks.checksums import (
+    FileChangedError,
+    Signature,
+    VerifiedFile,
+    get_signature,
+    open_regular_file,
+)
 from fewround.blocks.decoding.views import (
     delete_rows,
     find_stored_name,
@@ -24,7 +31,7 @@ from fewround.blocks.delta.delta_history import TableMetadata
 from fewround.blocks.delta.delta_log import DeltaLog, compute_view_key
 from fewround.blocks.delta.delta_schema import create_table_schema, get_logical_partitions
 from fewround.blocks.path_encoding import join_path
-from fewround.blocks.records import BlockFile
+from fewround.blocks.records import BlockFile, is_timestamp_recent
 from fewround.blocks.scanning.scan_records import ScanRecord
 from fewround.protocol.sources import Deletion
 
@@ -33,26 +40,49 @@ _KEPT_VIEW_COUNT = 4
 _ERRORS = (ValueError, OSError, FileChangedError, ImportError)
 
 
+def read_vector_signatures(directory: Path, log: DeltaLog | None) -> dict[str, Signature | None]:
+    """Return the signature of each live vector's file by URI, or None if it must be read again."""
+    deletions = (file.deletion for file in log.live_files.values()) if log else ()
+    signatures: dict[str, Signature | None] = {x.uri: None for x in deletions if x and x.uri}
+    for uri in signatures:
+        with suppress(ValueError, OSError):
+            status = _locate_vector(directory, uri).stat()
+            signatures[uri] = None if is_timestamp_recent(status) else get_signature(status)
+    return signatures
+
+
 def apply_views(
-    record: ScanRecord, previous: ScanRecord | None, directory: Path, log: DeltaLog
+    record: ScanRecord,
+    previous: ScanRecord | None,
+    directory: Path,
+    log: DeltaLog,
+    changed_vectors: Container[str] = (),
 ) -> ScanRecord:
-    """Return `record` with the blocks of its file's versions. `previous` is its last record."""
+    """Return `record` with the blocks of its file's versions. `previous` is its last record.
+
+    The live vector is read again if its URI is in `changed_vectors`. A block that only the
+    disposable state directory can reproduce must not count as a replica of the latest version.
+    """
     file = record.file
     if file is None or file.piece or log.problem:
         return record
     known = dict(record.views) or _adopt_views(previous, file)
     live = log.live_files.get(file.path)
     deletions = [None, *log.deletions.get(file.path, ()), *([live.deletion] if live else ())]
-    if not (known or any(deletions) or any(log.mappings)):
+    if not (known or record.live_view or any(deletions) or any(log.mappings)):
         return record
     live_key = compute_view_key(live.deletion, log.mapping) if live else ""
     views, problem = {}, ""
     for deletion, mapping in product(dict.fromkeys(deletions), log.mappings):
         if key := compute_view_key(deletion, mapping):
             try:
-                if key in known and key != live_key and deletion and deletion.uri:
-                    _locate_vector(directory, deletion.uri).stat()
-                views[key] = known.get(key) or create_view(file, deletion, mapping, directory)
+                view = known.get(key)
+                if view and deletion and deletion.uri:
+                    if key != live_key:
+                        _locate_vector(directory, deletion.uri).stat()
+                    elif deletion.uri in changed_vectors or (previous or record).view_problem:
+                        view = None
+                views[key] = view or create_view(file, deletion, mapping, directory)
             except _ERRORS as error:
                 problem = _describe_error(error) if key == live_key else problem
     earlier = [item for item in known.items() if item[0] not in views][-_KEPT_VIEW_COUNT:]

@@ -34,14 +34,17 @@ class ScanRecord(Struct, frozen=True, array_like=True, gc=False):
     unconverted_file: BlockFile | None = None
     views: tuple[tuple[str, BlockFile], ...] = ()  # by key, oldest first; see `delta_views`
     live_view: str = ""  # the key of the latest version's block, unless that is `file`
-    view_problem: str = ""  # why `views` lacks that key
+    view_problem: str = ""  # why the worker does not hold that block, even if `views` has it
 
     def get_live_block(self) -> BlockFile | None:
         """Return the block that the path stands for in the latest version."""
+        if self.view_problem:
+            return None
         return dict(self.views).get(self.live_view) if self.file and self.live_view else self.file
 
     def list_blocks(self) -> list[BlockFile]:
-        files = self.file, self.unconverted_file, *[view for _, view in self.views]
+        views = [view for key, view in self.views if key != self.live_view or not self.view_problem]
+        files = self.file, self.unconverted_file, *views
         return list(filter(None, files)) if self.file else []
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import force_setattr, replace
 from fewround.blocks.checksums import Signature
 from fewround.blocks.delta.delta_log import DeltaLog, read_delta_log
 from fewround.blocks.records import BlockFile
-from fewround.blocks.scanning.delta_views import apply_views
+from fewround.blocks.scanning.delta_views import apply_views, read_vector_signatures
 from fewround.blocks.scanning.directories import Listing, list_files
 from fewround.blocks.scanning.hidden_files import add_hidden_files
 from fewround.blocks.scanning.scan_inventory import create_inventory, list_version_files
@@ -33,6 +33,7 @@ class _DatasetState:
     lock: threading.Lock = field(default_factory=threading.Lock)
     records: dict[str, ScanRecord] = field(default_factory=dict)
     signatures: dict[str, Signature | None] = field(default_factory=dict)  # of `records`
+    vector_signatures: dict[str, Signature | None] = field(default_factory=dict)  # by URI
     is_outdated: bool = True  # whether `records` have changed since `inventory` was made
     listing: Listing = field(default_factory=Listing)  # the last one, without its files
     log: DeltaLog | None = None  # of the last scan
@@ -82,25 +83,31 @@ class Scanner:
             add_hidden_files(directory, listing, state.record_step, signatures)
             others = dataclasses.replace(listing, files={}, unchanged_paths=[], skipped_paths=[])
             has_same_files = not listing.files and len(listing.unchanged_paths) == len(previous)
-            is_current = others == state.listing and not (state.is_outdated or is_log_changed)
-            if has_same_files and is_current:
+            # A deletion vector may arrive after its log, and may be lost afterwards.
+            vector_signatures = read_vector_signatures(directory, log)
+            changed_vectors = {
+                uri
+                for uri, signature in vector_signatures.items()
+                if signature is None or signature != state.vector_signatures.get(uri)
+            }
+            has_changed_views = bool(is_log_changed or state.is_outdated or changed_vectors)
+            if has_same_files and others == state.listing and not has_changed_views:
                 return state.inventory
             records = {path: previous[path] for path in listing.unchanged_paths}
             records |= create_records(directory, listing.files, log, previous, state.record_step)
             for path in records if is_log_changed else listing.files:
                 records[path] = apply_log(records[path], path, log) if log else records[path]
-            # A deletion vector may arrive after its log.
-            for path in (
-                (records if is_log_changed or state.is_outdated else listing.files) if log else ()
-            ):
-                assert log
-                records[path] = apply_views(records[path], previous.get(path), directory, log)
+            if log:
+                for path in records if has_changed_views else listing.files:
+                    records[path] = apply_views(
+                        records[path], previous.get(path), directory, log, changed_vectors
+                    )
             if state.decoding_problems:
                 _apply_decoding_problems(records, state.decoding_problems)
             if records and records != previous:
                 self._save_records(dataset, records)
             inventory = create_inventory(records, listing, log, state.inventory.schemas)
-            state.listing, state.log = others, log
+            state.listing, state.log, state.vector_signatures = others, log, vector_signatures
             state.set_records(records)
             state.is_outdated = bool(log) and any(x.view_problem for x in records.values())
             if inventory != state.inventory:
