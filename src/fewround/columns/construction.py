@@ -183,6 +183,8 @@ def count_column_bytes(column: Column) -> int:
     byte_count = sum(array.nbytes for array in arrays if array is not None)
     if column.kind == "string" and column.dictionary is not None:
         byte_count += sum(map(sys.getsizeof, column.dictionary))
+    if column.binary_entries is not None:
+        byte_count += column.binary_entries.nbytes + sum(map(sys.getsizeof, column.binary_entries))
     return byte_count
 
 
@@ -209,7 +211,10 @@ def _convert_text(array: pa.DictionaryArray) -> Column:
     try:
         labels = array.dictionary.cast(pa.large_string()).to_pylist()
     except (pa.ArrowInvalid, UnicodeDecodeError):  # binary data, or text that is not UTF-8
-        return create_unsupported_column(len(array))
+        entries = np.array([*array.dictionary.cast(pa.large_binary()).to_pylist(), None], object)
+        filled = array.indices.cast(pa.int64()).fill_null(len(entries) - 1)
+        indices = copy_array(_view_numbers(filled), select_index_dtype(len(entries)))
+        return Column("unsupported", indices, binary_entries=entries)
     nulls = get_nulls(array)
     wide_indices = _view_numbers(_fill_nulls(array.indices, nulls))
     indices = copy_array(wide_indices, select_index_dtype(len(labels)))

@@ -42,6 +42,11 @@ def score_snapshot(fit: SavedFit, submission: ScoringSubmission) -> Program:
     for index in range(MAXIMUM_ATTEMPT_COUNT):
         request = ScoresRequest(design, coefficients, selection, columns, submission.column, index)
         scores = yield from run_exchange("predictions", request)
+        if scores.binary_names:  # no footer shows whether a column's bytes are UTF-8
+            columns = tuple(
+                replace(x, is_binary=True) if x.name in scores.binary_names else x for x in columns
+            )
+            continue
         if not scores.row_count:
             raise RefusalError("invalid_model", f"`where` selects no row: {submission.where}")
         files = {

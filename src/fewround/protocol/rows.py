@@ -46,6 +46,8 @@ class Column:
     stored_type: str = ""
     is_digest: bool = False  # the integers stand for text, in row hashes only
     is_decimal_text: bool = False  # the text stands for decimals, of which float64 would round some
+    # Of an "unsupported" column that is not UTF-8: the bytes or None for each index in `values`.
+    binary_entries: NDArray[Any] | None = None
     # Only `convert_to_type` and `interpret_column` set these.
     exact_texts: NDArray[Any] | None = None  # the decimal that each entry of `dictionary` rounds
     order: tuple[str, ...] = ()  # see `ColumnType.order`

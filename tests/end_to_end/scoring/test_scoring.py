@@ -42,6 +42,17 @@ TYPED_COLUMNS = {
     ),
     "reference": ([Decimal(10**20 + 1), None], [5, 6], [str(10**20 + 1), None, "5", "6"]),
     "name": (["007", None], pa.array(["=A1", ""]).dictionary_encode(), ["007", None, "=A1", ""]),
+    "digest": (
+        [b"\xff\x00", None],
+        ["\N{EURO SIGN}".encode(), None],
+        pa.array([b"\xff\x00", None, "\N{EURO SIGN}".encode(), None], pa.large_binary()),
+    ),
+    "picture": (
+        pa.nulls(2),
+        [b"", b"\x89"],
+        pa.array([None, None, b"", b"\x89"], pa.large_binary()),
+    ),
+    "hive_text": ([b"a", b"b"], [b"c", None], ["a", "b", "c", None]),
     "is_new": ([True, None], [False, True], [True, None, False, True]),
     "start": (
         [date(2024, 2, 29), None],
@@ -115,6 +126,16 @@ def test_files_have_one_schema_that_keeps_every_value(cluster):
     output = read_output(cluster, "typed")
     assert set(output.column_names) == {*expected, "prediction"}
     assert output.select(list(expected)).equals(pa.table(expected))
+
+
+def test_binary_columns_are_copied_for_the_selected_rows(cluster):
+    fit, names = fewround.fit(TABLE, "claims ~ policy"), ["policy", "digest", "picture"]
+    cluster.client.predict(
+        fit, dataset="typed", output_dataset="bytes", keep=names, where="policy != 2"
+    )
+    expected = pa.table({name: TYPED_COLUMNS[name][2] for name in names}).take([0, 2, 3])
+    assert read_output(cluster, "bytes").select(names).equals(expected)
+    wait_for_cleanup(cluster)
 
 
 def test_model_with_attachments_and_a_fallback_is_scored(cluster, fit):

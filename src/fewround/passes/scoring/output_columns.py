@@ -7,6 +7,7 @@ from typing import Literal
 import numpy as np
 import pyarrow as pa
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fewround.columns.decimals import count_long_decimals, format_decimals
 from fewround.columns.infinite_times import convert_to_microseconds
@@ -29,8 +30,17 @@ class OutputColumn(Struct, frozen=True):
     name: str
     type: ColumnType
     number_type: NumberType = "int64"
+    is_binary: bool = False  # its type is text, but some of its values are not UTF-8
+
+    def needs_binary_type(self, batch: Batch) -> bool:
+        """Return whether `batch` can be copied only after `is_binary` has been set."""
+        column = batch.columns.get(self.name)
+        has_bytes = column is not None and column.binary_entries is not None
+        return has_bytes and self.type.kind == "text" and not self.is_binary
 
     def create_field(self) -> pa.Field:
+        if self.is_binary:
+            return pa.field(self.name, pa.large_binary())
         if self.type.kind == "timestamp":
             return pa.field(self.name, pa.timestamp("us", self.type.time_zone))
         return pa.field(self.name, _ARROW_TYPES.get(self.type.kind, self.number_type))
@@ -54,6 +64,11 @@ class OutputColumn(Struct, frozen=True):
     def create_array(self, batch: Batch) -> pa.Array:
         """Return the rows with the type of `create_field`, or `TEXT_TYPE` for text."""
         arrow_type = self.create_field().type
+        if self.is_binary:
+            if (column := batch.columns.get(self.name)) and column.binary_entries is not None:
+                return pa.array(column.binary_entries[column.values].tolist(), arrow_type)
+            texts = replace(self, is_binary=False).create_array(batch)
+            return texts.dictionary.cast(arrow_type).take(texts.indices)
         if (column := self.read_column(batch)) is None:
             return pa.nulls(batch.row_count, TEXT_TYPE if arrow_type == pa.string() else arrow_type)
         if arrow_type == pa.string():

@@ -42,6 +42,7 @@ class Scores:
     row_count: int = 0
     total: float = 0.0
     files: dict[str, set[Label]] = field(default_factory=dict)  # by worker: JSON of `OutputFile`
+    binary_names: set[Label] = field(default_factory=set)  # the job repeats the pass for them
     errors: list[DataError] = field(default_factory=list)
 
 
@@ -96,7 +97,7 @@ class _StagedScoresRequest(ScoresRequest, frozen=True):
         scorer = _BatchScorer(self, result, writer)
         try:
             yield scorer.add_batch
-            if result.errors:
+            if result.errors or result.binary_names:
                 writer.delete_files()
                 return
             with _convert_write_errors():
@@ -116,9 +117,11 @@ class _BatchScorer:
         self._plan = ColumnPlan(request.selection, ())
 
     def add_batch(self, batch: Batch) -> None:
-        """After an error, the other rows are only checked."""
+        """After an error or a column that needs the binary type, rows are only checked."""
         if len(errors := self._result.errors) >= _MAXIMUM_ERROR_COUNT:
             return
+        binary_names = self._result.binary_names
+        binary_names.update(x.name for x in self._request.columns if x.needs_binary_type(batch))
         selection = Selection(batch, self._plan)
         errors += selection.errors
         if selection.errors or not selection.row_count:
@@ -134,7 +137,7 @@ class _BatchScorer:
             means = self._predictor.compute_means(rows)
             if count := int(np.count_nonzero(~np.isfinite(means))):
                 errors.append(DataError("invalid_value", "", _NOT_FINITE, part.block_id, count))
-            if errors:
+            if errors or binary_names:
                 continue
             self._extrapolation.add_batch(rows)
             arrays = [column.create_array(part) for column in self._request.columns]
