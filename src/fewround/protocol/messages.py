@@ -62,6 +62,10 @@ class LeaderState(_Message, frozen=True):
     active_job_ids: frozenset[str]
 
 
+class LeaderStateRequest(_Message, frozen=True):
+    """A worker's probe of its leader, which replies with `LeaderState` if it serves requests."""
+
+
 class Scan(_Message, frozen=True):
     """A request to list a dataset's directory."""
 
@@ -353,6 +357,7 @@ WorkerMessage = (
     Registration
     | OwnRanges
     | Heartbeat
+    | LeaderStateRequest
     | ScanReply
     | Contribution
     | SummableContribution

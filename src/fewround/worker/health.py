@@ -1,5 +1,6 @@
 """A worker's `/healthz` and `/readyz`, for a supervisor's probes. They need no token."""
 
+import asyncio
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
@@ -8,6 +9,7 @@ from aiohttp import web
 from fewround.addresses import parse_address
 from fewround.worker.session import Session, Worker
 
+_LEADER_TIMEOUT_SECONDS = 2.0
 _MESSAGES = {
     "rejected": "A coordinator rejects this worker. `fewround workers` prints the cause.",
     "not_connected": "No coordinator can be reached.",
@@ -26,10 +28,14 @@ class Health:
         self.connections: dict[str, Session | type[Exception]] = {}
         self._worker, self._has_scanned = worker, has_scanned
 
-    def find_problem(self) -> str | None:
+    async def find_problem(self) -> str | None:
         """Return a key of `_MESSAGES`, or None if the worker is ready for the leader's tasks."""
         states = self.connections.values()
-        if self._worker.leader_session in states:
+        if (session := self._worker.leader_session) and session in states:
+            try:  # the socket of a paused or partitioned leader stays open until its ping expires
+                await asyncio.wait_for(session.probe_leader(), _LEADER_TIMEOUT_SECONDS)
+            except OSError:  # includes TimeoutError
+                return "no_leader"
             is_starting = self._worker.tasks.segments.is_resuming or not self._has_scanned()
             return "starting" if is_starting else None
         if RejectedError in states:
@@ -56,7 +62,7 @@ class Health:
         return web.json_response({"status": "alive"})
 
     async def _check_readiness(self, _: web.Request) -> web.Response:
-        if code := self.find_problem():
+        if code := await self.find_problem():
             error = {"code": code, "message": _MESSAGES[code]}
             return web.json_response({"error": error}, status=503)
         return web.json_response({"status": "ready"})

@@ -27,6 +27,7 @@ from fewround.protocol.messages import (
     Heartbeat,
     HeartbeatRequest,
     LeaderState,
+    LeaderStateRequest,
     ListingReply,
     ListingRequest,
     OutputRequest,
@@ -102,6 +103,7 @@ class Session:
         self._group = asyncio.TaskGroup()
         self._requests: dict[object, asyncio.Task[None]] = {}  # the scans and tasks in progress
         self._sent_at = 0.0
+        self._leader_replied = asyncio.Event()  # cleared while a `LeaderStateRequest` is unanswered
         self._contact_at = -math.inf  # the last heartbeat of an unbroken series since registration
         self._deltas = InventoryDeltas()
         self._request_deltas = RequestDeltas()
@@ -118,6 +120,7 @@ class Session:
             async for frame in self._socket:
                 if frame.type is not aiohttp.WSMsgType.BINARY:
                     break
+                self._leader_replied.set()
                 await self._handle_message(decode_coordinator_message(frame.data))
             raise ConnectionError(self._socket.exception() or "closed by the coordinator")
 
@@ -128,6 +131,13 @@ class Session:
             time.monotonic() - _RECENT_CONTACT_SECONDS,
             self._worker.pauses.get_resume_time() + IDLE_HEARTBEAT_SECONDS / 2,
         )
+
+    async def probe_leader(self) -> None:
+        """Return after the coordinator's next message. Concurrent calls share one request."""
+        if self._leader_replied.is_set():
+            self._leader_replied.clear()
+            await self._send_message(LeaderStateRequest())
+        await self._leader_replied.wait()
 
     def cancel_requests(self) -> None:
         """End the scans, and leave the tasks to the next leader."""

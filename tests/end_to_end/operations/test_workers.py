@@ -62,6 +62,10 @@ def test_a_second_worker_with_one_name_is_listed_and_is_not_ready(cluster, tmp_p
         cluster.kill("w0")
         wait_until(lambda: read_health(port, "/readyz") == "ready")
         assert cluster.client.list_workers()["rejected_workers"] == []
+        cluster.pause("coordinator-1")
+        assert [read_health(port, "/readyz") for _ in range(2)] == ["no_leader"] * 2
+        cluster.resume("coordinator-1")
+        wait_until(lambda: read_health(port, "/readyz") == "ready")
         cluster.kill("coordinator-1")
         wait_until(lambda: read_health(port, "/readyz") == "not_connected")
         assert read_health(port, "/healthz") == "alive"

@@ -46,6 +46,7 @@ from fewround.protocol.messages import (
     AttachmentRequest,
     CoordinatorMessage,
     LeaderState,
+    LeaderStateRequest,
     ListingReply,
     OutputReply,
     OwnRanges,
@@ -229,6 +230,9 @@ class Leader:
             self.jobs.outputs.record_reply(connection.name, message)
         elif isinstance(message, AttachmentRequest):
             connection.send_message(AttachmentChunk.from_request(message))
+        elif isinstance(message, LeaderStateRequest):
+            if is_admitted and (leader_state := self._update_leader_state()):
+                connection.send_message(leader_state)
         elif is_admitted:
             self.driver.handle_message(MessageReceived(connection.name, message), byte_count)
             if isinstance(message, ScanReply) and self.is_serving:
