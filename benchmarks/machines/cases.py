@@ -19,7 +19,9 @@ from jobs.book_cases import create_model
 from support import DATASET, DRIFT_LIMIT, create_unseen_formula, describe_exchanges
 
 from fewround import Client, Fit
-from fewround.synthetic.portfolio import MAIN_FORMULA
+from fewround.synthetic.portfolio import MAIN_FORMULA, TERRITORY_FORMULA
+
+FORMULAS = {"500": TERRITORY_FORMULA}
 
 
 class Cases:
@@ -41,7 +43,9 @@ class Cases:
         """Each of the clients fits the main model under new formulas."""
         path = self._results / "coefficients.txt"
         if not path.exists():
-            path.write_text("\n".join(self._fit_formula(MAIN_FORMULA).params.index))
+            fit = self._fit_formula(MAIN_FORMULA)
+            path.write_text("\n".join(fit.params.index))
+            fit.save(self._results / "previous.fit")
             return
         truth = {"formula": MAIN_FORMULA, "coefficients": path.read_text().splitlines()}
         count, started_at = self._arguments.repeats * self._arguments.clients, time.time()
@@ -51,10 +55,20 @@ class Cases:
         lines = (self._results / "cases.jsonl").read_text().splitlines()[-count:]
         seconds = sorted(item["end"] - item["start"] for item in map(json.loads, lines))
         print(
-            f"{count} fits, {count * 3600 / (time.time() - started_at):.0f} per hour: median "
+            f"{self._arguments.label}: {count} fits, "
+            f"{count * 3600 / (time.time() - started_at):.0f} per hour: median "
             f"{statistics.median(seconds):.2f} s, 95% {seconds[int(0.95 * count)]:.2f}, "
             f"worst {seconds[-1]:.2f}"
         )
+
+    def run_formula(self):
+        self._fit_formula(FORMULAS[self._arguments.formula])
+
+    def run_refit(self):
+        """The night of a release without runs."""
+        with self._time_request() as fits:
+            fits.append(self._client.refit(self._results / "previous.fit", commit=True))
+        fits[0].save(self._results / "previous.fit")
 
     def run_models(self):
         """Register the main model, or with --perils two for each peril, and fit them."""
@@ -79,7 +93,8 @@ class Cases:
             if problems := fit.verify():
                 raise AssertionError(f"{path}: {problems}")
             response = document["model"]["formula"].partition("~")[0]
-            groups[document["manifest"]["snapshot_row_count"], response].append(fit)
+            key = document["manifest"]["snapshot_row_count"], response, len(fit.params)
+            groups[key].append(fit)
         shifts = [
             abs(row["shift"])
             for first, *others in groups.values()
@@ -136,13 +151,15 @@ class Cases:
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("case", choices=["commit", "fits", "models", "night", "check"])
+    names = [name.removeprefix("run_") for name in vars(Cases) if name.startswith("run_")]
+    parser.add_argument("case", choices=names)
     parser.add_argument("--config", type=Path, required=True)
     parser.add_argument("--results", type=Path, required=True, help="a directory")
     parser.add_argument("--workers", type=int, required=True)
     parser.add_argument("--urls", help="as in worker_files.py")
     parser.add_argument("--label", help="the case by default")
     parser.add_argument("--night", type=int, default=0)
+    parser.add_argument("--formula", choices=FORMULAS)
     parser.add_argument("--perils", type=int, default=0)
     parser.add_argument("--clients", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=1, help="of each client")

@@ -2,10 +2,12 @@
 
 `write` stages the files of which this worker is the first holder, and its part of each night's
 delivery. Night 0 is the whole book. Serve ROOT/staged over HTTP on every worker. `deliver` then
-moves a night into ROOT/data, with the replicas from the workers that wrote them.
+moves a night into ROOT/data, with the replicas from the workers that wrote them. Each third of the
+workers' indices is a zone, and a file's replica is in another.
 """
 
 import argparse
+import math
 import shutil
 from pathlib import Path
 from urllib.request import urlopen
@@ -19,11 +21,22 @@ from fewround.synthetic.generator import Population
 from fewround.synthetic.layout import plan_delivery, plan_files
 
 REPLICA_COUNT = 2
+ZONE_COUNT = 3
 
 
 def plan_night(book, night):
     population = Population(replace(create_population(book).settings, replica_count=REPLICA_COUNT))
-    return plan_delivery(population, night) if night else plan_files(population)
+    plans = plan_delivery(population, night) if night else plan_files(population)
+    return [move_replica(plan, book.worker_count) for plan in plans]
+
+
+def move_replica(plan, worker_count):
+    """Alternate a worker's replicas between the two other zones."""
+    first, second = plan.holders
+    zone_size, turn = math.ceil(worker_count / ZONE_COUNT), (second - first - 1) % worker_count
+    offset = zone_size + turn % (worker_count - 2 * zone_size + 1)
+    direction = 1 if (first + turn) % 2 else -1
+    return replace(plan, holders=(first, (first + direction * offset) % worker_count))
 
 
 def write_night(book, night, worker_index):
