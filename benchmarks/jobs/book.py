@@ -55,6 +55,7 @@ class Book:
     seed: int = 0
     fremtpl_path: Path | None = None
     has_wide_factors: bool = False  # adds the columns of `WIDE_FORMULA`
+    has_territory: bool = False  # adds that of `TERRITORY_FORMULA`
 
     @property
     def formula(self):
@@ -65,8 +66,7 @@ class Book:
         return Path(self.directory) / (
             f"{self.layout}-{self.row_count / 1e6:g}m-workers={self.worker_count}"
             f"-skew={self.size_skew}-perils={self.peril_count}-{self.writer}-seed={self.seed}"
-            + "-wide"
-            * self.has_wide_factors
+            f"{'-wide' * self.has_wide_factors}{'-territory' * self.has_territory}"
         )
 
     def list_files(self, stage):
@@ -157,6 +157,7 @@ def create_population(book):
         layout="shuffled" if book.layout == "fremtpl" else book.layout,
         rare_share=min(max(RARE_CLAIM_COUNT / claim_count, 1e-4), 0.1),
         seed=book.seed,
+        has_territory=book.has_territory,
     )
     return (WidePopulation if book.has_wide_factors else Population)(settings)
 

@@ -10,25 +10,27 @@ import json
 import random
 import statistics
 import time
-from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from urllib.request import urlopen
 
+from jobs.book import WIDE_FORMULA
 from jobs.book_cases import create_model
 from support import DATASET, DRIFT_LIMIT, create_unseen_formula, describe_exchanges
 
 from fewround import Client, Fit
 from fewround.synthetic.portfolio import MAIN_FORMULA, TERRITORY_FORMULA
 
-FORMULAS = {"500": TERRITORY_FORMULA}
+FORMULAS = {"500": TERRITORY_FORMULA, "wide": WIDE_FORMULA}
+INTERVAL_SECONDS = 5
 
 
 class Cases:
     def __init__(self, arguments):
         self._arguments, self._results = arguments, arguments.results
         self._client = Client(arguments.config, on_notice=lambda _: None)
-        self._generator = random.Random()
+        self._requests = []
 
     def run_commit(self):
         """A scan commits a later night, and any night for a release without deliveries."""
@@ -39,26 +41,30 @@ class Cases:
         with self._time_request():
             self._client.commit_dataset(DATASET, **options)
 
+    def run_first_fit(self):
+        self._fit_formula(MAIN_FORMULA).save(self._results / "previous.fit")
+
     def run_fits(self):
-        """Each of the clients fits the main model under new formulas."""
-        path = self._results / "coefficients.txt"
-        if not path.exists():
-            fit = self._fit_formula(MAIN_FORMULA)
-            path.write_text("\n".join(fit.params.index))
-            fit.save(self._results / "previous.fit")
-            return
-        truth = {"formula": MAIN_FORMULA, "coefficients": path.read_text().splitlines()}
-        count, started_at = self._arguments.repeats * self._arguments.clients, time.time()
-        formulas = [create_unseen_formula(truth, self._generator) for _ in range(count)]
-        with ThreadPoolExecutor(self._arguments.clients) as executor:
-            list(executor.map(self._fit_formula, formulas))
-        lines = (self._results / "cases.jsonl").read_text().splitlines()[-count:]
-        seconds = sorted(item["end"] - item["start"] for item in map(json.loads, lines))
+        """Fit the main model under new formulas, and return the timed requests."""
+        names = list(Fit.load(self._results / "previous.fit").params.index)
+        truth = {"formula": MAIN_FORMULA, "coefficients": names}
+        generator, deadline = random.Random(), time.time() + self._arguments.seconds
+        while len(self._requests) < self._arguments.repeats or time.time() < deadline:
+            self._fit_formula(create_unseen_formula(truth, generator))
+        return self._requests
+
+    def run_load(self):
+        """Run `fits` in a process for each client, and print the fits of each interval."""
+        started_at, clients = time.time(), [self._arguments] * self._arguments.clients
+        with ProcessPoolExecutor(len(clients)) as executor:
+            requests = [item for items in executor.map(run_client, clients) for item in items]
+        seconds = sorted(item["end"] - item["start"] for item in requests)
+        counts = Counter((item["end"] - started_at) // INTERVAL_SECONDS for item in requests)
         print(
-            f"{self._arguments.label}: {count} fits, "
-            f"{count * 3600 / (time.time() - started_at):.0f} per hour: median "
-            f"{statistics.median(seconds):.2f} s, 95% {seconds[int(0.95 * count)]:.2f}, "
-            f"worst {seconds[-1]:.2f}"
+            f"{self._arguments.label} at {started_at:.0f}: {len(seconds)} fits, median "
+            f"{statistics.median(seconds):.2f} s, 95% {seconds[int(0.95 * len(seconds))]:.2f}, "
+            f"worst {seconds[-1]:.2f}; in each {INTERVAL_SECONDS} s:",
+            [counts[index] for index in range(int(max(counts)) + 1)],
         )
 
     def run_formula(self):
@@ -110,13 +116,17 @@ class Cases:
             raise AssertionError("wrong answer")
 
     def _get_commit_options(self):
-        name, paths = f"night-{self._arguments.night}", []
-        for index in range(self._arguments.workers):
-            paths.append(self._results / "deliveries" / f"{name}-{index}.jsonl")
-            paths[-1].parent.mkdir(exist_ok=True)
-            with urlopen(f"{self._arguments.urls.format(index)}/{name}.jsonl") as response:
-                paths[-1].write_bytes(response.read())
+        (self._results / "deliveries").mkdir(exist_ok=True)
+        with ThreadPoolExecutor(32) as executor:
+            paths = list(executor.map(self._fetch_delivery_part, range(self._arguments.workers)))
         return {"delivery": paths, "availability_timeout": 600}
+
+    def _fetch_delivery_part(self, index):
+        name = f"night-{self._arguments.night}"
+        path = self._results / "deliveries" / f"{name}-{index}.jsonl"
+        with urlopen(f"{self._arguments.urls.format(index)}/{name}.jsonl", timeout=60) as response:
+            path.write_bytes(response.read())
+        return path
 
     def _fit_formula(self, formula):
         client = Client(self._arguments.config, on_notice=lambda _: None)
@@ -137,6 +147,7 @@ class Cases:
         fits, item = [], {"label": self._arguments.label, "start": time.time()}
         yield fits
         item["end"] = time.time()
+        self._requests.append(item)
         with (self._results / "cases.jsonl").open("a") as file:
             file.write(f"{json.dumps(item)}\n")
         documents = [fit.document for fit in fits]
@@ -147,6 +158,10 @@ class Cases:
 
     def _save_result(self, document):
         (self._results / f"{document['job_id']}.json").write_text(json.dumps(document))
+
+
+def run_client(arguments):
+    return Cases(arguments).run_fits()
 
 
 def main():
@@ -163,6 +178,7 @@ def main():
     parser.add_argument("--perils", type=int, default=0)
     parser.add_argument("--clients", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=1, help="of each client")
+    parser.add_argument("--seconds", type=float, default=0, help="for which to repeat the fits")
     parser.add_argument("--recompute", nargs="*", default=[], metavar="JOB")
     arguments = parser.parse_args()
     arguments.label = arguments.label or arguments.case

@@ -83,9 +83,12 @@ def main():
     parser.add_argument("--workers", type=int, required=True)
     parser.add_argument("--worker-index", type=int, required=True)
     parser.add_argument("--perils", type=int, default=25)
+    parser.add_argument("--wide", action="store_true", help="add the columns of the wide models")
     parser.add_argument("--urls", help="of a worker's staged files, with {} for its index")
     arguments = parser.parse_args()
-    book = Book(arguments.root, "monthly", arguments.rows, arguments.workers, 0, arguments.perils)
+    options = dict.fromkeys(["has_wide_factors", "has_territory"], arguments.wide)
+    options |= {"worker_count": arguments.workers, "peril_count": arguments.perils}
+    book = Book(arguments.root, "monthly", arguments.rows, **options)
     for night in arguments.nights:
         if arguments.action == "write":
             write_night(book, night, arguments.worker_index)
