@@ -49,6 +49,8 @@ SCRATCH_SECONDS = 1.0
 _BUILD_ALLOWANCE_BYTES = 3 * 2**27  # a builder's limit, if the cache has no free space
 _BUILD_PEAK_FACTOR = 2  # of a builder's limit, with the buffers that order and write a part
 _BUILD_BYTES_PER_ROW = 64  # at most
+# For the next night's batches: new pages cost twice their decoding. See journal/night-cost.md.
+_RETAINED_POOL_BYTES = 2**28
 _SPARSE_SHARE = 0.02  # well below the builder's limit
 _MAXIMUM_SEGMENT_COUNT = 16  # of one group, whose files may differ in their columns or types
 _BUILD_ERRORS = PackingError, SegmentMismatchError, BufferDamagedError, OSError, MemoryError
@@ -109,7 +111,7 @@ class SegmentPacker:
         """Free the builders' memory, if the last build ended about `SCRATCH_SECONDS` ago."""
         if time.monotonic() - self._scratch_time > SCRATCH_SECONDS / 2:
             self._scratch = None
-            POOL.release_memory(0)  # that of the decoded batches
+            POOL.release_memory(min(self.cache.count_free_bytes(), _RETAINED_POOL_BYTES))
             ctypes.CDLL(None).malloc_trim(0)
 
 

@@ -115,11 +115,12 @@ class ColumnCache:
                 self._entries.put_value(key, _Entry(column, byte_count, 0, -math.inf))
                 self._inactive_keys = None
 
-    def free_space(self, byte_count: int, block_ids: Set[str]) -> None:
-        """Evict the oldest columns of `block_ids` until `byte_count` bytes are free."""
+    def evict_columns(self, byte_count: int, block_ids: Set[str]) -> None:
+        """Evict `byte_count` bytes of the oldest columns of `block_ids`."""
         with self._lock:
+            limit_bytes = self.used_bytes - byte_count
             for key in self._entries.list_keys():
-                if key[0] in block_ids and self.used_bytes + byte_count > self.capacity_bytes:
+                if key[0] in block_ids and self.used_bytes > limit_bytes:
                     self._entries.pop_value(key)
 
     def retain_blocks(self, block_ids: set[str]) -> None:

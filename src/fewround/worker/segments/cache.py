@@ -154,11 +154,10 @@ class SegmentCache:
             self._limit_columns()
 
     def evict_packed_columns(self, row_count: int) -> None:
-        """Make room for the columns of new rows, at the expense of rows that have a segment."""
-        if self.count_free_bytes() < (byte_count := row_count * CACHED_BYTES_PER_ROW):
-            records = [item.record for item in list(self._open.values())]
-            block_ids = {rows[0] for record in records for rows in record.sources}
-            self._reader.cache.free_space(byte_count, block_ids)
+        """Evict columns of rows that have a segment, so that new rows reuse their pages."""
+        records = [item.record for item in list(self._open.values())]
+        block_ids = {rows[0] for record in records for rows in record.sources}
+        self._reader.cache.evict_columns(row_count * CACHED_BYTES_PER_ROW, block_ids)
 
     def create_segment(
         self,
