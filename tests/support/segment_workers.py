@@ -24,7 +24,7 @@ from fewround.worker.engine import EngineSettings
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.idle import IdleQueue
 from fewround.worker.pool import EnginePool
-from fewround.worker.segments import groups
+from fewround.worker.segments import files, groups
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.designs import bind_tables
 
@@ -45,6 +45,32 @@ def draw_month(cohort, month, claim_version=0, row_count=ROW_COUNT):
 
 def get_path(cohort, month):
     return f"month={2020 + month // 12}-{month % 12 + 1:02d}/part-{cohort}.parquet"
+
+
+def record_reads(monkeypatch):
+    """Return a list that gets the size of each later read from a segment's file."""
+    byte_counts, read_bytes = [], files._DiskBuffer.__getitem__
+
+    def record_and_read(buffer, byte_range):
+        byte_counts.append(byte_range.stop - byte_range.start)
+        return read_bytes(buffer, byte_range)
+
+    monkeypatch.setattr(files._DiskBuffer, "__getitem__", record_and_read)
+    return byte_counts
+
+
+def count_resident_bytes(worker):
+    """Return the size of the open buffers, without the items' arrays that no object refers to."""
+    return sum(
+        file.record.byte_count
+        - sum(
+            x.byte_count
+            for item in file.reader.items
+            for x in item.arrays
+            if x not in file.reader._arrays
+        )
+        for file in worker.engine._segments._list_files()
+    )
 
 
 class SegmentWorker:

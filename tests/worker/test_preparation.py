@@ -12,7 +12,7 @@ from fewround.blocks.caches.registered_sums import list_registered_directories
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import PreparationRequest, Task, Token
-from fewround.worker import preparation
+from fewround.worker import preparation, segment_builds
 from fewround.worker.idle import IdleQueue
 from fewround.worker.runner import TaskRunner
 from fewround.worker.segment_planner import SegmentPlanner
@@ -174,3 +174,18 @@ async def test_registered_model_waits_for_no_idle_work_and_is_never_evicted(tmp_
             await asyncio.sleep(0.01)
     BlockResults(root, b"other", b"second", lambda _: True).mark_used()
     assert store.list_missing_ranges(ranges) == ranges
+
+
+@run_in_event_loop
+async def test_replicas_get_sums_only_once_their_build_has_failed(tmp_path, monkeypatch):
+    monkeypatch.setattr(segment_builds, "MINIMUM_ROW_COUNT", 1)
+    data, root = DataDirectory(tmp_path), tmp_path / "sums"
+    data.write_file("replica", {"y": np.ones(10), "x": np.arange(10)})
+    ranges = [(entry.block_id, 0, 10) for entry in data.scan_files().values()]
+    service = create_preparation(data, IdleQueue(TaskRunner(data.reader, root)), root)
+    request = StoredBindingRequest(create_levels_request("y ~ x"))
+    await service._prepare_replicas(DATASET, Raw(encode_value(request)), [])
+    assert open_results(root, request).list_missing_ranges(ranges) == ranges
+    await service._segments._pack_replicas(DATASET)  # the store has no space
+    await service._prepare_replicas(DATASET, Raw(encode_value(request)), [])
+    assert open_results(root, request).list_missing_ranges(ranges) == []

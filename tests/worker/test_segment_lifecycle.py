@@ -22,8 +22,16 @@ from fewround.segments.builder import SegmentBuilder
 from fewround.segments.format import Part
 from fewround.segments.sparse import SparseTableWriter
 from fewround.worker import segment_packer
-from fewround.worker.segments import cache, groups, task_memory, usage
-from tests.support.segment_workers import FORMULA, ROW_COUNT, SegmentWorker, draw_month, get_path
+from fewround.worker.segments import cache, groups, residency, task_memory, usage
+from tests.support.segment_workers import (
+    FORMULA,
+    ROW_COUNT,
+    SegmentWorker,
+    count_resident_bytes,
+    draw_month,
+    get_path,
+    record_reads,
+)
 from tests.support.stores import run_in_event_loop
 
 COHORTS, MONTHS = range(2), range(6)
@@ -395,7 +403,7 @@ async def test_replicas_never_take_the_space_of_own_rows(create_worker):
 
 @run_in_event_loop
 async def test_own_rows_displace_borrowed_ones_on_disk_and_in_memory(create_worker, monkeypatch):
-    monkeypatch.setattr(cache, "_RESIDENT_SECONDS", 0.0)
+    monkeypatch.setattr(residency, "_RESIDENT_SECONDS", 0.0)
     monkeypatch.setattr(groups, "TARGET_ROW_COUNT", ROW_COUNT)
     worker = create_worker()
     own = await commit_months(worker, [0])
@@ -404,13 +412,7 @@ async def test_own_rows_displace_borrowed_ones_on_disk_and_in_memory(create_work
     await worker.restart_process()
     held = worker.write_months([1, 2], MONTHS)
     await worker.run_job(own)
-    read_counts, read_item = [], BufferReader.read_item
-
-    def count_and_read(reader, index):
-        read_counts.append(1)
-        return read_item(reader, index)
-
-    monkeypatch.setattr(BufferReader, "read_item", count_and_read)
+    read_counts = record_reads(monkeypatch)
     for cohort in (3, 4):
         borrowed_ids = tuple(rows[0] for rows in held)
         await worker.run_job(held, waits_for_idle_work=False, borrowed_block_ids=borrowed_ids)
@@ -477,7 +479,8 @@ async def test_file_that_is_packed_again_replaces_no_source_of_its_segment(creat
 
 @run_in_event_loop
 async def test_builder_withholds_its_memory_from_columns(create_worker, monkeypatch):
-    monkeypatch.setattr(segment_packer, "_BUILD_ALLOWANCE_BYTES", 0)
+    monkeypatch.setattr(cache, "_BUILD_ALLOWANCE_BYTES", 0)
+    monkeypatch.setattr(segment_packer, "_MINIMUM_BUILD_BYTES", 0)
     monkeypatch.setattr(segment_packer, "_BUILD_BYTES_PER_ROW", 2**20)
     list_free_bytes, limits, free_byte_counts = [], [], []
 
@@ -585,12 +588,13 @@ async def test_segments_precede_columns_and_may_exceed_the_cache(create_worker, 
     worker = create_worker()
     ranges = await commit_months(worker, range(3))
     sizes = [record.byte_count for record in worker.records]
-    footer_bytes = worker.reader.cache.capacity_bytes - (2**28 - sum(sizes))
-    assert 0 <= footer_bytes < sum(sizes) / 20
+    assert worker.reader.cache.capacity_bytes == 2**28 - sum(sizes)
     worker.settings["cache_bytes"] = 2 * max(sizes)
     await worker.restart_process()
     assert await worker.run_job(ranges) == 0
-    assert max(sizes) / 8 <= worker.reader.cache.capacity_bytes < max(sizes)
+    resident_bytes, limit_bytes = count_resident_bytes(worker), 2 * max(sizes) * 7 // 8
+    assert 2 * max(sizes) - worker.reader.cache.capacity_bytes == resident_bytes
+    assert limit_bytes - 4 * ROW_COUNT < resident_bytes <= limit_bytes  # within the largest array
 
 
 @run_in_event_loop

@@ -2,11 +2,12 @@
 
 A buffer has arrays at multiples of 64 bytes, a MessagePack footer, the footer's length, and its
 checksum. The footer has the offset and the checksum of each array, so its own checksum identifies
-the whole content. A buffer's *items*, the parts or the sparse chunks, can be read one at a time.
+the whole content. A buffer's *items*, the parts or the sparse chunks, can be read one at a time,
+and so can their arrays.
 """
 
 from collections.abc import Sequence
-from typing import Any, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -43,8 +44,14 @@ class InputBuffer(Protocol):
         """Return bytes that never change."""
 
 
+class StoredArray(NamedTuple):
+    offset: int
+    byte_count: int
+    checksum: bytes
+
+
 class StoredItem(Struct, frozen=True, array_like=True):
-    byte_count: int  # of its arrays
+    arrays: tuple[StoredArray, ...]
     content: Raw
 
 
@@ -71,28 +78,28 @@ class BufferWriter:
         self._items: list[StoredItem] = []
 
     def write_item(self, item: Part | SparseChunk) -> None:
-        start, content = self._offset, self._write_arrays(item)
-        self._items.append(StoredItem(self._offset - start, Raw(content)))
+        self._items.append(self._write_arrays(item))
 
     def write_footer(self, **fields: object) -> None:
-        footer = self._write_arrays(fields | {"items": self._items})
+        footer = bytes(self._write_arrays(fields | {"items": self._items}).content)
         length = len(footer).to_bytes(_LENGTH_BYTES, "little")
         self._file.write(footer + length + xxhash.xxh3_128_digest(footer))
 
-    def _write_arrays(self, value: object) -> bytes:
+    def _write_arrays(self, value: object) -> StoredItem:
         """Write the arrays in `value`, and return what stands for `value` in the footer."""
-        written: dict[int, tuple[object, object]] = {}  # keeps each array, so that its id is unique
+        written: dict[int, tuple[object, StoredArray]] = {}  # keeps each array, so its id is unique
 
         def write_array(array: NDArray[Any]) -> object:
             if array.dtype == object:
                 return "O", array.shape, array.tolist()
             if id(array) not in written:
                 content = np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
-                location = self._offset, len(content), self._write_aligned(content)
-                written[id(array)] = array, (array.dtype.str, array.shape, location)
-            return written[id(array)][1]
+                stored = StoredArray(self._offset, len(content), self._write_aligned(content))
+                written[id(array)] = array, stored
+            return array.dtype.str, array.shape, written[id(array)][1]
 
-        return msgspec.msgpack.encode(value, enc_hook=write_array)
+        encoded = Raw(msgspec.msgpack.encode(value, enc_hook=write_array))
+        return StoredItem(tuple(stored for _, stored in written.values()), encoded)
 
     def _write_aligned(self, content: memoryview) -> bytes:
         """Return the checksum of `content`."""
@@ -112,8 +119,7 @@ class BufferReader:
     def __init__(self, buffer: InputBuffer, is_main: bool, checksum: bytes | None = None) -> None:
         """`checksum` is the expected one. None accepts any buffer that is intact."""
         self._buffer, self._item_type = buffer, Part if is_main else SparseChunk
-        # By offset and size. Two threads that read one item share its arrays.
-        self._arrays = WeakValueDictionary[tuple[int, int], NDArray[np.uint8]]()
+        self._arrays = WeakValueDictionary[StoredArray, NDArray[np.uint8]]()
         stop = len(buffer) - _LENGTH_BYTES - CHECKSUM_BYTES
         trailer = bytes(buffer[max(stop, 0) : len(buffer)])
         length = int.from_bytes(trailer[:_LENGTH_BYTES], "little")
@@ -127,17 +133,21 @@ class BufferReader:
     def read_item(self, index: int) -> Any:
         return self._decode_value(self.items[index].content, self._item_type)
 
+    def read_array(self, stored: StoredArray) -> NDArray[np.uint8]:
+        """It is not read again while any reference to it, or to an item with it, exists."""
+        if (array := self._arrays.get(stored)) is None:
+            array = np.frombuffer(self._read_bytes(*stored), np.uint8)
+            array = self._arrays.setdefault(stored, array)
+        return array
+
     def _decode_value(self, content: Raw | memoryview, value_type: type[_Value]) -> _Value:
-        def read_array(_: type, reference: Any) -> NDArray[Any]:
+        def decode_array(_: type, reference: Any) -> NDArray[Any]:
             dtype, shape, location = reference
             if dtype == "O":
                 return np.array(location, object)
-            if (array := self._arrays.get(key := (location[0], location[1]))) is None:
-                array = np.frombuffer(self._read_bytes(*location), np.uint8)
-                array = self._arrays.setdefault(key, array)
-            return np.ndarray(shape, dtype, array)
+            return np.ndarray(shape, dtype, self.read_array(StoredArray(*location)))
 
-        return msgspec.msgpack.decode(content, type=value_type, dec_hook=read_array)
+        return msgspec.msgpack.decode(content, type=value_type, dec_hook=decode_array)
 
     def _read_bytes(self, offset: int, byte_count: int, checksum: bytes) -> memoryview:
         content = self._buffer[offset : offset + byte_count].toreadonly()

@@ -19,6 +19,7 @@ _MAXIMUM_CAPACITY_BYTES = 3 * 2**24
 _CAPACITY_BYTES_PER_ROW = 64  # the sample of a small dataset has most of its rows
 _OBJECT_BYTES = 64
 
+_Name = TypeVar("_Name", str, None)
 _Value = TypeVar("_Value")
 
 _caches = WeakKeyDictionary[Segment | Entries, LruCache[Hashable, tuple[Any, int]]]()
@@ -27,26 +28,39 @@ _lock = threading.Lock()
 
 def load_derived(segment: Segment, key: Hashable, compute: Callable[[], _Value]) -> _Value:
     """Return `compute()`, which must depend only on `segment` and `key`, and not refer to it."""
-    return _load_value(segment, segment, key, compute)
+    return _load_values(segment, segment, key, [None], lambda _: [compute()])[None]
 
 
 def load_slot_derived(segment: Segment, key: Hashable, compute: Callable[[], _Value]) -> _Value:
     """Like `load_derived`, for a value of the main buffer alone, which outlives late claims."""
-    return _load_value(segment, segment.entries, key, compute)
+    return _load_values(segment, segment.entries, key, [None], lambda _: [compute()])[None]
 
 
-def _load_value(
-    segment: Segment, owner: Segment | Entries, key: Hashable, compute: Callable[[], _Value]
-) -> _Value:
+def load_slot_columns(
+    segment: Segment, key: Hashable, names: list[str], compute: Callable[[list[str]], list[_Value]]
+) -> dict[str, _Value]:
+    """Like `load_slot_derived`, for a value of each of `names`. One call computes all misses."""
+    return _load_values(segment, segment.entries, key, names, compute)
+
+
+def _load_values(
+    segment: Segment,
+    owner: Segment | Entries,
+    key: Hashable,
+    names: list[_Name],
+    compute: Callable[[list[_Name]], list[_Value]],
+) -> dict[_Name, _Value]:
     with _lock:
         if (cache := _caches.get(owner)) is None:
             capacity = _MINIMUM_CAPACITY_BYTES + _CAPACITY_BYTES_PER_ROW * segment.row_count
             cache = LruCache(min(capacity, _MAXIMUM_CAPACITY_BYTES), lambda entry: entry[1])
             _caches[owner] = cache
-    if (entry := cache.get_value(key)) is None:
-        value = compute()
-        cache.put_value(key, entry := (value, _count_bytes(value)))
-    return entry[0]
+    values = {name: entry[0] for name in names if (entry := cache.get_value((key, name)))}
+    if missing := [name for name in names if name not in values]:
+        for name, value in zip(missing, compute(missing), strict=True):
+            cache.put_value((key, name), (value, _count_bytes(value)))
+            values[name] = value
+    return values
 
 
 def hash_mask(mask: NDArray[np.bool_]) -> int:

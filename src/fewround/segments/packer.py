@@ -47,6 +47,27 @@ class PackerSettings:
     scratch: Scratch
 
 
+class _PartWriter:
+    """A callback of the `Packer` itself would be a reference cycle, which keeps its arrays."""
+
+    def __init__(
+        self,
+        settings: PackerSettings,
+        plan: ColumnPlan,
+        record_format: RecordFormat,
+        coders: Mapping[str, Coder],
+        entries: EntryTable,
+    ) -> None:
+        self.writer = BufferWriter(settings.file)
+        self.merged_row_count = 0
+        self._context = record_format, coders, plan.factor_names, entries, settings.check_interrupt
+
+    def write_part(self, staging: Staging, trie: Trie) -> None:
+        part = pack_records(staging, trie, *self._context)
+        self.merged_row_count += part.merged_row_count
+        self.writer.write_item(part)
+
+
 class Packer:
     def __init__(
         self, settings: PackerSettings, plan: ColumnPlan, column_names: Sequence[str]
@@ -54,7 +75,6 @@ class Packer:
         self._settings = settings
         self._plan = plan
         self._column_names = tuple(column_names)
-        self._writer = BufferWriter(settings.file)
         self._sparse = SparseBuilder(settings.sparse_file, plan.roles)
         self._sources: list[RowRange] = []
         self._types: Mapping[str, Column] = {}
@@ -64,16 +84,16 @@ class Packer:
         }
         self._entries = EntryTable(plan.list_names("entry"), plan.measure_names)
         self._format = RecordFormat()
+        self._parts = _PartWriter(settings, plan, self._format, self._coders, self._entries)
         self._flow = RecordFlow(
             self._format,
             self._entries,
             settings.memory_bytes,
             settings.expected_row_count,
             settings.scratch,
-            self._write_part,
+            self._parts.write_part,
             settings.check_interrupt,
         )
-        self._merged_row_count = 0
         self._period: tuple[int, ...] = ()
 
     @property
@@ -135,12 +155,12 @@ class Packer:
 
     def finish(self) -> None:
         self._flow.finish_records()
-        self._writer.write_footer(
+        self._parts.writer.write_footer(
             column_names=self._column_names,
             first_source=self._sources[0],
             plan=self._plan,
             entries=self._entries.create_entries(),
-            merged_row_count=self._merged_row_count,
+            merged_row_count=self._parts.merged_row_count,
         )
         self._sparse.finish(self._sources, self._types)
 
@@ -197,16 +217,3 @@ class Packer:
     def _limit_trie(self) -> None:
         if self._flow.trie.node_count > _MAXIMUM_NODE_COUNT:
             self._flow.finish_records()
-
-    def _write_part(self, staging: Staging, trie: Trie) -> None:
-        part = pack_records(
-            staging,
-            trie,
-            self._format,
-            self._coders,
-            self._plan.factor_names,
-            self._entries,
-            self._settings.check_interrupt,
-        )
-        self._merged_row_count += part.merged_row_count
-        self._writer.write_item(part)

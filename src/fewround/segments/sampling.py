@@ -20,7 +20,7 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Batch, Column
 from fewround.segments.boosts import BoostRule, Boosts, create_boost_rule
 from fewround.segments.codes import join_columns, repeat_row
-from fewround.segments.derived import hash_mask, load_derived, load_slot_derived
+from fewround.segments.derived import hash_mask, load_derived, load_slot_columns, load_slot_derived
 from fewround.segments.format import LANE_COUNT, SPARSE_ROLES, Part, Segment
 from fewround.segments.reader import find_sparse_rows, read_sparse_column
 from fewround.segments.statistics import Mask, find_first_steps, list_key_values
@@ -92,10 +92,18 @@ def sample_rows(
     key = "slots", hash_mask(is_entry_selected), interval, is_boosted
     compute = partial(_draw_slots, segment, is_entry_selected, interval, is_boosted)
     draw = load_slot_derived(segment, key, compute)
+    # A uniform sample is small, and its users ask for one column after another.
+    key_names = [x for x in segment.plan.list_names("key") if x in names or not is_boosted]
+    gather = partial(_gather_slots, segment, draw)
+    keys = load_slot_columns(segment, key, key_names, gather) if len(draw.intervals) else {}
 
     def load_column(name: str) -> Column:
-        load = load_derived if segment.roles[name] in SPARSE_ROLES else load_slot_derived
-        return load(segment, (key, name), partial(_gather_slots, segment, draw, name))
+        if segment.roles[name] in SPARSE_ROLES:
+            return repeat_row(segment.fill_columns[name], len(draw.intervals))
+        if segment.roles[name] == "key":
+            return keys[name]
+        select = partial(select_rows, segment.entries.columns[name], draw.entry_indices)
+        return load_slot_derived(segment, (key, "entry", name), select)
 
     return _create_rows(segment, key, draw.intervals, names, load_column)
 
@@ -253,20 +261,27 @@ def _locate_cells(part: Part, slots: RowIndices) -> _Cells:
     return _Cells(part.partition_codes[partitions], inner_codes)
 
 
-def _gather_slots(segment: Segment, draw: _SlotDraw, name: str) -> Column:
-    if segment.roles[name] in SPARSE_ROLES:
-        return repeat_row(segment.fill_columns[name], len(draw.intervals))
-    if segment.roles[name] == "entry":
-        return select_rows(segment.entries.columns[name], draw.entry_indices)
-    columns = []
-    for part, slots, cells in zip(segment.parts, draw.slots, draw.cells, strict=True):
-        groups = part.columns, part.outer_group, *part.inner_groups
-        all_codes: list[NDArray[Any]] = [slots, cells.outer_codes, *cells.inner_codes]
-        for group, codes in zip(groups, all_codes, strict=True):
-            if name in group and len(slots):
-                columns.append(select_rows(group[name], codes))
-                break
-    return _join_parts(columns)
+def _gather_slots(segment: Segment, draw: _SlotDraw, names: list[str]) -> list[Column]:
+    """It visits each part once, since that may read the part from its file."""
+    columns: dict[str, list[Column]] = {name: [] for name in names}
+    for index, (slots, cells) in enumerate(zip(draw.slots, draw.cells, strict=True)):
+        if len(slots):
+            for name, column in _gather_part(segment.parts[index], slots, cells, names).items():
+                columns[name].append(column)
+    return list(map(_join_parts, columns.values()))
+
+
+def _gather_part(
+    part: Part, slots: RowIndices, cells: _Cells, names: list[str]
+) -> dict[str, Column]:
+    groups = part.outer_group, *part.inner_groups, part.columns
+    all_codes: list[NDArray[Any]] = [cells.outer_codes, *cells.inner_codes, slots]
+    return {
+        name: select_rows(group[name], codes)
+        for group, codes in zip(groups, all_codes, strict=True)
+        for name in names
+        if name in group
+    }
 
 
 def _join_parts(columns: Sequence[Column]) -> Column:

@@ -219,6 +219,12 @@ class Preparation:
     ) -> None:
         await asyncio.to_thread(self._open_results(dataset, request).remove_unheld_segments)
         ranges = await asyncio.to_thread(self._list_other_ranges, dataset, own)
+        # Rows that wait for a segment need no sums, whose decode would only delay their build.
+        segments = self._segments.get_dataset(dataset)
+        packing = segments.create_request(is_replica=True)
+        waiting = segments.list_missing_ranges(segments.list_replica_ranges(), packing)
+        waiting_ids = {rows[0] for rows in waiting}
+        ranges = [rows for rows in ranges if rows[0] not in waiting_ids]
         await self._prepare_entries(dataset, request, ranges, rank, omits_packed_rows=True)
 
     async def _prepare_entries(

@@ -195,6 +195,8 @@ class TaskRunner:
         if isinstance(request, ScoresRequest):
             create_directory = partial(self._outputs.create_staging_directory, task.token.job_id)
             request = request.bind_output(self._worker_name, create_directory)
+        if not isinstance(request, PackRequest):
+            self._packer.drop_scratch()
         reader = self._reader
         hashing = request.hashing if isinstance(request, PackRequest) else request
         if isinstance(hashing, HashRequest) and not hashing.snapshot_row_count:

@@ -123,12 +123,15 @@ class DatasetSegments:
 
     async def load_segments(self) -> None:
         """Read and verify the segments of the latest job's rows, and pack those without one."""
-        ranges = self.list_held_ranges(self.usage.own_ranges)
+        await self.load_rows(ranges := self.list_held_ranges(self.usage.own_ranges))
+        await self.pack_missing_rows(ranges, self.create_request())
+
+    async def load_rows(self, ranges: Ranges) -> None:
+        """Read the resident arrays of the segments of `ranges`, as those that a build evicted."""
         request = LoadRequest(self.usage.get_hints().list_names())
         division = self._catalog.divide_ranges(ranges, request.names)._replace(other_ranges=())
         if any(division.groups_by_core):
             await self._queue.run_task(division.apply_to_task(self._create_task(request)))
-        await self.pack_missing_rows(ranges, self.create_request())
 
     async def update_own_segments(self, is_concurrent: bool) -> None:
         await self._refresh_catalog()
@@ -140,6 +143,7 @@ class DatasetSegments:
         if self.usage.costly_names:
             await self.pack_missing_rows(ranges, create_request(has_costly_columns=True))
         await self._remove_unneeded_segments()
+        await self.load_rows(ranges)
 
     async def pack_missing_rows(
         self, ranges: Ranges, request: PackRequest, template: Task | None = None

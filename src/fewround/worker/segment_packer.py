@@ -1,7 +1,6 @@
 """Builds one core's segments: from a commit's batches, from files, and from other segments."""
 
 import ctypes
-import gc
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -46,7 +45,7 @@ from fewround.worker.segments.usage import serves_hints
 from fewround.worker.task_rows import TaskRows
 
 SCRATCH_SECONDS = 1.0
-_BUILD_ALLOWANCE_BYTES = 3 * 2**27  # a builder's limit, if the cache has no free space
+_MINIMUM_BUILD_BYTES = 3 * 2**27  # a builder's limit, if the cache has no free space
 _BUILD_PEAK_FACTOR = 2  # of a builder's limit, with the buffers that order and write a part
 _BUILD_BYTES_PER_ROW = 64  # at most
 # For the next night's batches: new pages cost twice their decoding. See journal/night-cost.md.
@@ -103,9 +102,12 @@ class SegmentPacker:
             if error.__cause__:
                 raise error.__cause__ from None
             return None
-        gc.collect()  # a builder has reference cycles, which keep its large arrays
         self._scratch, self._scratch_time = scratch, time.monotonic()
         return result
+
+    def drop_scratch(self) -> None:
+        """Free the memory that the next builder would reuse, since no reservation covers it."""
+        self._scratch = None
 
     def release_scratch(self) -> None:
         """Free the builders' memory, if the last build ended about `SCRATCH_SECONDS` ago."""
@@ -275,21 +277,16 @@ class _GroupWriter:
         return self._current[0]
 
     def _reserve_memory(self) -> int:
-        """Return a builder's limit, and take most of its peak from the column cache."""
+        """Return a builder's limit, and reserve its peak."""
         cache = self._packer.cache
         if self._memory_bytes is None:
-            gc.collect()  # the arrays of an earlier or a cancelled builder are in cycles
-            share = max(self._packer.memory_bytes - _BUILD_ALLOWANCE_BYTES, 0)
-            share = min(share, cache.count_free_bytes() // _BUILD_PEAK_FACTOR)
-            self._memory_bytes = min(self._packer.memory_bytes, _BUILD_ALLOWANCE_BYTES + share)
+            limit = max(cache.count_unreserved_bytes() // _BUILD_PEAK_FACTOR, _MINIMUM_BUILD_BYTES)
+            self._memory_bytes = limit = min(limit, self._packer.memory_bytes)
             peak_bytes = min(
-                _BUILD_PEAK_FACTOR * self._memory_bytes,
-                _BUILD_BYTES_PER_ROW * self._remaining_count,
+                _BUILD_PEAK_FACTOR * limit, _BUILD_BYTES_PER_ROW * self._remaining_count
             )
-            # The build of a night's rows must not evict the columns that it is about to read.
-            reserved_bytes = max(peak_bytes - _BUILD_ALLOWANCE_BYTES // 2, 0)
-            self._stack.enter_context(cache.reserve_memory(reserved_bytes))
-            self._scratch.set_limit(self._memory_bytes)
+            self._stack.enter_context(cache.reserve_memory(peak_bytes))
+            self._scratch.set_limit(limit)
         return self._memory_bytes
 
     def _find_plan(self, first: Batch) -> ColumnPlan | None:

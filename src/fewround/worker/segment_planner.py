@@ -174,6 +174,9 @@ class SegmentPlanner:
         """Learn of a commit's segments, or why `request` has not used those with its columns."""
         if isinstance(request, PackRequest):
             await self.refresh_catalog()
+            if request.adds_rows:
+                load = partial(self.get_dataset(task.dataset).load_rows, task.ranges)
+                self._queue.submit_work((task.dataset, "load"), load)
         elif any(division.groups_by_core) and not (reply.saved_row_count or request.is_stored):
             hints, known_count = get_segment_hints(request), len(self.catalog.records)
             await self.refresh_catalog()

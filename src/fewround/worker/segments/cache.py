@@ -1,10 +1,10 @@
 """One core's view of the segments: those in the store, and those that only it has in memory."""
 
-import math
 import secrets
 import shutil
+import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -33,6 +33,7 @@ from fewround.worker.segments.records import (
     SegmentRecord,
     SourceDigest,
 )
+from fewround.worker.segments.residency import OpenSegment, divide_memory, record_use
 from fewround.worker.segments.task_memory import DiskGuard
 
 # A segment of a worker's own rows evicts entries that are unused for this long. Those of replicas
@@ -42,18 +43,10 @@ _ABANDONED_SECONDS = 3 * 86400.0
 CACHED_BYTES_PER_ROW = 32  # of a typical model's columns
 _RECORD_NAME = "record"
 _BUFFER_NAMES = "main", "sparse"
-# Of the cache, up to which parts are admitted, and the sparse tables, which every refit needs.
-_RESIDENT_SHARES = 7 / 8, 15 / 16
-_RESIDENT_SECONDS = 60.0  # after its last use, for which no other dataset displaces a buffer
+_RESIDENT_SHARE = 7 / 8  # of the cache, so that the columns of a night's rows still fit
+_BUILD_ALLOWANCE_BYTES = 2**29  # beside the cache, for all builders of a core
 
 logger = structlog.get_logger()
-
-
-@dataclass(frozen=True, slots=True, eq=False)
-class OpenSegment:
-    record: SegmentRecord
-    files: Sequence[BufferFile]
-    segment: Segment
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,6 +67,8 @@ class SegmentCache:
         self._records: dict[str, SegmentRecord] = {}  # of the store, by id
         self._open: dict[str, OpenSegment] = {}  # by id
         self._reservations: list[int] = []  # the bytes of each running builder
+        self._dataset = ""  # of the segment that was used last
+        self._lock = threading.Lock()  # of the division of the memory
         self.chooser = SegmentChooser()
 
     def list_records(self) -> list[SegmentRecord]:
@@ -108,12 +103,9 @@ class SegmentCache:
         One whose rows `is_borrowed` from another worker stays a replica, on disk and in memory.
         """
         if opened := self.borrow_segment(record, guard):
-            self._open[record.id] = opened
-            self._admit_files(opened.files, record.dataset, is_borrowed)
-            self.store.mark_used(record.id, REPLICA_AGE_SECONDS * opened.files[0].is_borrowed)
             with suppress(BufferDamagedError):
-                for file in opened.files:
-                    file.load_items()
+                self._admit_segment(opened, is_borrowed)
+                self.store.mark_used(record.id, REPLICA_AGE_SECONDS * opened.files[0].is_borrowed)
                 return opened
         return None
 
@@ -142,12 +134,16 @@ class SegmentCache:
         """Return the part of the cache's capacity that neither columns nor segments use."""
         return max(self._reader.cache.capacity_bytes - self._reader.cache.used_bytes, 0)
 
+    def count_unreserved_bytes(self) -> int:
+        """Return what another builder can reserve without an eviction."""
+        return self.count_free_bytes() + max(_BUILD_ALLOWANCE_BYTES - sum(self._reservations), 0)
+
     @contextmanager
     def reserve_memory(self, byte_count: int) -> Iterator[None]:
-        """Withhold `byte_count` bytes from columns and other builders. It may evict columns."""
+        """Take a builder's `byte_count` from the allowance, free space, columns and segments."""
         self._reservations.append(byte_count)
         try:
-            self._limit_columns()
+            self._divide_memory()
             yield
         finally:
             self._reservations.remove(byte_count)
@@ -214,10 +210,6 @@ class SegmentCache:
             main = BufferFile(*main.finish_buffer(), True, self._remove_damaged_segments)
         sparse = BufferFile(*new.sparse_file.finish_buffer(), False, self._remove_damaged_segments)
         files, segment = (main, sparse), _create_segment(main, sparse)
-        if not request.is_replica:
-            self._admit_files(files, dataset, False, is_forced=new.directory is None)
-            for file in files:
-                file.load_items()
         record = SegmentRecord(
             f"{time.time_ns():020d}-{secrets.token_hex(8)}",
             dataset,
@@ -239,7 +231,7 @@ class SegmentCache:
         if request.is_replica:
             self.store.mark_used(record.id, REPLICA_AGE_SECONDS)
         else:
-            self._open[record.id] = OpenSegment(record, files, segment)
+            self._admit_segment(OpenSegment(record, files, segment), False)
         return record
 
     def _remove_damaged_segment(self, segment_id: str) -> None:
@@ -252,37 +244,22 @@ class SegmentCache:
             if buffer in record.buffers:
                 self._remove_damaged_segment(segment_id)
 
-    def _admit_files(
-        self, files: Sequence[BufferFile], dataset: str, is_borrowed: bool, is_forced: bool = False
-    ) -> None:
-        """Make as many items of `files` resident as fit, after the eviction of less needed ones.
+    def _admit_segment(self, opened: OpenSegment, is_borrowed: bool) -> None:
+        """Open it, and read those of its arrays that stay in memory."""
+        record_use(opened.files, is_borrowed)
+        is_new = self._open.get(opened.record.id) is not opened
+        self._open[opened.record.id], self._dataset = opened, opened.record.dataset
+        if is_new or any(file.missing_bytes for file in opened.files):
+            self._divide_memory()
+        for file in opened.files:
+            file.load_arrays()
 
-        A dataset's own rows never displace each other, so that a scan keeps its share.
-        """
-        now = time.monotonic()
-        for file in files:
-            is_stale = now - file.use_time >= _RESIDENT_SECONDS
-            file.is_borrowed, file.use_time = is_borrowed and (file.is_borrowed or is_stale), now
-        if all(len(file.resident_indices) == len(file) for file in files):
-            return
-        victims, pinned = set[BufferFile](), set(files)
-        for item in list(self._open.values()):
-            pinned.update(item.files if item.record.is_in_memory else ())
-            for file in item.files:
-                is_stale = now - file.use_time >= _RESIDENT_SECONDS
-                is_needed = item.record.dataset == dataset and not file.is_borrowed
-                if (file.is_borrowed and not is_borrowed) or (is_stale and not is_needed):
-                    victims.add(file)
-        used_bytes = _count_bytes({*self._list_files(), *files})
-        missing_bytes = sum(file.record.byte_count - file.resident_bytes for file in files)
-        for file in sorted(victims - pinned, key=lambda x: (not x.is_borrowed, x.use_time)):
-            if used_bytes + missing_bytes > self._count_allowed_bytes():
-                used_bytes -= file.resident_bytes
-                file.release_items()
-        for file, share in reversed(list(zip(files, _RESIDENT_SHARES, strict=True))):
-            limit = math.inf if is_forced else share * self._reader.cache.total_bytes
-            file.admit_items(limit - _count_bytes({*self._list_files(), *files}))
-        self._limit_columns(_count_bytes({*self._list_files(), *files}))
+    def _divide_memory(self) -> None:
+        with self._lock:
+            limit_bytes = self._reader.cache.total_bytes - self._count_reserved_bytes()
+            limit_bytes = min(limit_bytes, self._count_allowed_bytes())
+            divide_memory(list(self._open.values()), limit_bytes, self._dataset)
+        self._limit_columns()
 
     def _close_segment(self, segment_id: str) -> None:
         if self._open.pop(segment_id, None):
@@ -293,14 +270,17 @@ class SegmentCache:
         if segment_bytes is None:
             segment_bytes = self._count_resident_bytes()
         cache = self._reader.cache
-        if cache.reserve_bytes(segment_bytes + sum(self._reservations)):
+        if cache.reserve_bytes(segment_bytes + self._count_reserved_bytes()):
             POOL.release_memory(cache.capacity_bytes - cache.used_bytes)
 
     def _count_resident_bytes(self) -> int:
         return _count_bytes(self._list_files())
 
+    def _count_reserved_bytes(self) -> int:
+        return max(sum(self._reservations) - _BUILD_ALLOWANCE_BYTES, 0)
+
     def _count_allowed_bytes(self) -> int:
-        return int(_RESIDENT_SHARES[0] * self._reader.cache.total_bytes)
+        return int(_RESIDENT_SHARE * self._reader.cache.total_bytes)
 
     def _list_files(self) -> set[BufferFile]:
         return {file for item in list(self._open.values()) for file in item.files}

@@ -8,14 +8,23 @@ import mmap
 import os
 import time
 import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fewround.segments.buffers import CHECKSUM_BYTES, BufferDamagedError, BufferReader, InputBuffer
+from fewround.segments.buffers import (
+    CHECKSUM_BYTES,
+    BufferDamagedError,
+    BufferReader,
+    InputBuffer,
+    StoredArray,
+)
 from fewround.segments.scratch import allocate_untouched
 from fewround.worker.segments.records import BufferRecord
 from fewround.worker.segments.task_memory import DiskGuard, get_task_memory
@@ -54,8 +63,21 @@ class _DiskBuffer:
         return content
 
 
+@dataclass(slots=True)
+class _Resident:
+    """What a `BufferFile` keeps of one item."""
+
+    arrays: dict[StoredArray, NDArray[np.uint8] | None]  # None until it is read
+    missing_bytes: int  # of the other arrays
+    is_loaded: bool = False
+    item: Any = None  # only if no array is missing
+
+
 class BufferFile(Sequence[Any]):
-    """The items of an open buffer. Each task reads those that it needs and finds absent."""
+    """The items of an open buffer. It keeps their *resident* arrays, and a task reads the others.
+
+    Each item has about the same share of resident bytes, so a task needs little further memory.
+    """
 
     def __init__(
         self,
@@ -64,13 +86,15 @@ class BufferFile(Sequence[Any]):
         is_main: bool,
         on_damage: Callable[[BufferRecord], None],
     ) -> None:
-        self.record = record
+        self.record, self.is_main = record, is_main
         self.use_time = time.monotonic()
         self.is_borrowed = True  # whether its latest uses were for another worker's rows
-        self.resident_indices: frozenset[int] = frozenset()  # of the items that it keeps
         self.reader = BufferReader(buffer, is_main, record.checksum)
         self._on_damage = on_damage
-        self._items: dict[int, Any] = {}
+        self._item_bytes = [_count_bytes(item.arrays) for item in self.reader.items]
+        self.evictable_bytes = self.missing_bytes = sum(self._item_bytes)  # not the footer's
+        self._limit_bytes = 0
+        self._residents = [_Resident({}, size) for size in self._item_bytes]  # by item
 
     def __len__(self) -> int:
         return len(self.reader.items)
@@ -79,40 +103,69 @@ class BufferFile(Sequence[Any]):
         return map(self.__getitem__, range(len(self)))
 
     def __getitem__(self, index: Any) -> Any:
-        byte_count = self.reader.items[index].byte_count
-        if (item := self._items.get(index)) is not None:
-            return item
-        if index not in self.resident_indices:
+        if (resident := self._residents[index]).missing_bytes:
             read_item = partial(self._read_item, index)
-            return get_task_memory().load_item((self.record, index), byte_count, read_item)
-        item = self._read_item(index)
-        return self._items.setdefault(index, item) if index in self.resident_indices else item
+            key = self.record, index
+            return get_task_memory().load_item(key, resident.missing_bytes, read_item)
+        if resident.item is None:
+            resident.item = self._read_item(index)
+        return resident.item
 
     @property
     def resident_bytes(self) -> int:
-        return sum(self.reader.items[index].byte_count for index in self.resident_indices)
+        return self.record.byte_count - self.missing_bytes
 
-    def admit_items(self, byte_count: float) -> None:
-        """Make further items resident, as far as `byte_count` bytes allow."""
-        for index, item in enumerate(self.reader.items):
-            if index not in self.resident_indices and item.byte_count <= byte_count:
-                self.resident_indices |= {index}
-                byte_count -= item.byte_count
+    def limit_arrays(self, limit_bytes: int) -> None:
+        """Choose resident arrays of at most `limit_bytes`. A task keeps those that it is using."""
+        if limit_bytes == self._limit_bytes:
+            return
+        self._limit_bytes, remaining_bytes = limit_bytes, self.evictable_bytes
+        for index, size in enumerate(self._item_bytes):
+            former, arrays = self._residents[index].arrays, {}
+            free_bytes = limit_bytes * size // max(remaining_bytes, 1)
+            missing_bytes = size
+            for stored in sorted(
+                self.reader.items[index].arrays, key=lambda x: (x not in former, -x.byte_count)
+            ):
+                if stored.byte_count <= free_bytes:
+                    arrays[stored] = former.get(stored)
+                    free_bytes -= stored.byte_count
+                    missing_bytes -= stored.byte_count
+            if arrays.keys() != former.keys():
+                self._residents[index] = _Resident(arrays, missing_bytes)
+            limit_bytes -= size - missing_bytes
+            remaining_bytes -= size
+        self.missing_bytes = sum(resident.missing_bytes for resident in self._residents)
 
-    def load_items(self) -> None:
-        for index in sorted(self.resident_indices - self._items.keys()):
-            self[index]
+    def load_arrays(self) -> None:
+        for index in range(len(self)):
+            with self._report_damage():
+                self._load_arrays(index)
 
-    def release_items(self) -> None:
-        """A task keeps the item that it is using."""
-        self.resident_indices, self._items = frozenset(), {}
+    def _load_arrays(self, index: int) -> None:
+        """The resident arrays may change whenever a read pauses."""
+        while not (resident := self._residents[index]).is_loaded:
+            if stored := next((x for x, array in resident.arrays.items() if array is None), None):
+                resident.arrays[stored] = self.reader.read_array(stored)
+            else:
+                resident.is_loaded = True
 
     def _read_item(self, index: int) -> Any:
-        try:
+        with self._report_damage():
+            self._load_arrays(index)
             return self.reader.read_item(index)
+
+    @contextmanager
+    def _report_damage(self) -> Iterator[None]:
+        try:
+            yield
         except BufferDamagedError:
             self._on_damage(self.record)
             raise
+
+
+def _count_bytes(arrays: Iterable[StoredArray]) -> int:
+    return sum(stored.byte_count for stored in arrays)
 
 
 def open_buffer(path: Path, record: BufferRecord) -> InputBuffer:

@@ -16,8 +16,9 @@ from fewround.protocol.messages import RowRange
 from fewround.protocol.rows import Batch, Column
 from fewround.segments.format import SegmentMismatchError
 from fewround.segments.sparse import SparseTableWriter
-from fewround.worker.segments.cache import NewSegment, OpenSegment, SegmentCache
+from fewround.worker.segments.cache import NewSegment, SegmentCache
 from fewround.worker.segments.records import SegmentRecord, SourceDigest
+from fewround.worker.segments.residency import OpenSegment
 from fewround.worker.segments.task_memory import DiskGuard
 
 ColumnDigests = dict[str, bytes]  # of one batch, by name

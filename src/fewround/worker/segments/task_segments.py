@@ -4,8 +4,9 @@ from collections.abc import Collection, Hashable, Sequence, Set
 
 from fewround.passes.contract import SegmentFilter, SegmentSelection
 from fewround.protocol.messages import RowRange
-from fewround.worker.segments.cache import OpenSegment, SegmentCache
+from fewround.worker.segments.cache import SegmentCache
 from fewround.worker.segments.records import Choice, Ranges, choose_segments
+from fewround.worker.segments.residency import OpenSegment
 from fewround.worker.segments.task_memory import DiskGuard
 
 _MERGED_ROW_COST = 0.4  # in a pass, relative to a row of cached columns
