@@ -75,9 +75,9 @@ class SimulatedCluster:
             path = f"load_date={night:04d}/{name}-c000.zstd.parquet"
             self.delivery.append((worker, self.create_block(path, holders)))
         for worker, block in restated:
-            self.parts[worker] = self.parts[worker].apply_changes([get_range(block)], ())
+            self.parts[worker] = Part(set(self.parts[worker]) - {get_range(block)})
         for worker, block in self.delivery:
-            self.parts[worker] = self.parts[worker].apply_changes((), [get_range(block)])
+            self.parts[worker] = Part([*self.parts[worker], get_range(block)])
         changes = [(block.id, None) for _, block in restated]
         self.blocks = self.blocks.apply_changes(changes + [(x.id, x) for _, x in self.delivery])
 
@@ -87,7 +87,7 @@ class SimulatedCluster:
             (replica,) = set(self.blocks[rows[0]].holders) - {absent_worker}
             moved[replica].append(rows)
         return [
-            (worker, part.apply_changes((), moved[worker]) if worker in moved else part)
+            (worker, Part([*part, *moved[worker]]) if worker in moved else part)
             for worker, part in self.parts.items()
             if worker != absent_worker
         ]

@@ -137,10 +137,11 @@ describes the present product. Add each new entry to this index, and mark the en
 | [A plan that changes by its difference](incremental-plan.md) | Superseded by [Blocks by integer index, and checkpoints](block-indices.md) |
 | [The order of jobs on a busy cluster](scheduling.md) | Current |
 | [Probes, suspects and hedges](probes.md) | Current |
-| [Busy clusters and slow machines](stragglers.md) | Current, except that [offers](where-time-goes.md#the-hard-case-rows-that-move-to-a-replica-without-a-segment) replace the choice of releases |
+| [Busy clusters and slow machines](stragglers.md) | Current, except that [hedges](hedges.md) replace releases |
 | [Brief absences, restarts and failovers on a busy cluster](restarts.md) | Current, except that [The life of a segment in a worker](segment-lifecycle.md) replaces the warm-up, and [Jobs that resume under a new leader](resumption.md) the restart of jobs |
 | [Jobs that resume under a new leader](resumption.md) | Current |
 | [A leader or a worker that is alive, but slow](slow-nodes.md) | Current |
+| [Hedges instead of offers and takeovers](hedges.md) | Current. It replaces the offers of [where-time-goes.md](where-time-goes.md) |
 | [Equal jobs, the rank of a run, and results without a quorum](equal-jobs.md) | Current |
 | [Relay processes](relays.md) | Current, except that [Wide replies](wide-replies.md) replaces the paused uploads, and lets relays add sums |
 | [Wide replies](wide-replies.md) | Current |

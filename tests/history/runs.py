@@ -25,7 +25,7 @@ from tests.history.workload import RECOVERY_TIMEOUT, Workload
 HISTORY_NAME = "history.jsonl"
 MINIMUM_FIT_COUNT = 20
 LOG_EVENTS = (
-    *("ranges_released", "relay_ended", "relay_unresponsive", "subtotal_lost"),
+    *("relay_ended", "relay_unresponsive", "subtotal_lost"),
     *("child_ended", "child_unresponsive", "Traceback"),
     *("segments_built", "segment_not_built", "sums_not_stored"),
     *("merged_rows_selected", "local_checkpoint_written", "checkpoint_loaded"),

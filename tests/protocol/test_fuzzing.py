@@ -72,7 +72,6 @@ def samples():
             messages.OwnRanges("claims", ranges, ranges),
             messages.TaskFailure(TOKEN, 0, None, "cause"),
             messages.Heartbeat((messages.TaskProgress("job", 1, 0, 0.5, 3),), True, 1.0),
-            messages.Release(TOKEN, 0, ranges),
         ],
         "coordinator": [
             messages.Scan(1, "claims", None, "job"),
@@ -80,7 +79,6 @@ def samples():
             messages.Cancellation(TOKEN, 0),
             messages.HeartbeatRequest(1.0),
             messages.PreparationRequest("job", "claims", (msgspec.Raw(b"\x80"),)),
-            messages.ReleaseRequest(TOKEN, 0, ranges),
         ],
         "request": [*requests.values(), HashRequest(HashSettings(1, ("a",)), 9, (2,))],
     }

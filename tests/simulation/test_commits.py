@@ -91,7 +91,7 @@ class CommitWorld(World):
 
 def test_commit_hashes_every_row_once_under_every_kind_of_fault():
     statistics = sum((CommitWorld(seed).run() for seed in SEEDS), Counter())
-    expected = ["committed", "refused commit", "complete", "duplicate", "overlap", "release"]
+    expected = ["committed", "refused commit", "complete", "duplicate", "overlap", "borrowed"]
     assert all(statistics[name] for name in expected + [fault.__name__ for fault in faults.FAULTS])
 
 

@@ -16,7 +16,7 @@ SEEDS = range(1, 400)
 
 def test_promises_hold_under_every_kind_of_fault():
     statistics = sum(map(run_schedule, SEEDS), Counter())
-    expected = ["complete", "refused", "stale", "duplicate", "overlap", "release", "uncommitted"]
+    expected = ["complete", "refused", "stale", "duplicate", "overlap", "borrowed", "uncommitted"]
     assert all(statistics[name] for name in expected + [fault.__name__ for fault in faults.FAULTS])
 
 
@@ -65,12 +65,6 @@ def ignore_repeated_parts(coverage):
     return not coverage._rows
 
 
-def ignore_released_ranges(coverage, part, parts, divide_part=RowCoverage.divide_part):
-    divide_part(coverage, part, parts)
-    for released in parts[1:]:
-        coverage.accept_ranges(released)
-
-
 @pytest.mark.parametrize(
     ("owner", "guard", "replacement", "promise"),
     [
@@ -81,13 +75,12 @@ def ignore_released_ranges(coverage, part, parts, divide_part=RowCoverage.divide
         (RowCoverage, "is_complete", ignore_last_row, "promise 4"),
         (RowCoverage, "is_complete", ignore_repeated_parts, "promise 4"),
         (Store, "is_current", lambda store, epoch: True, "promise 3"),
-        (RowCoverage, "divide_part", ignore_released_ranges, "promise 4"),
         (JobRun, "_is_waiting_for_scans", lambda run: not run.scan.answered, "scan"),
         (InventoryScan, "is_complete", lambda scan: bool(scan.answered), "scan"),
     ],
     ids=[
         *("token", "epoch fencing", "overlap", "last range", "last row", "parts"),
-        *("store fencing", "released ranges", "scan", "check"),
+        *("store fencing", "scan", "check"),
     ],
 )
 def test_removing_a_guard_is_caught(monkeypatch, owner, guard, replacement, promise):

@@ -20,7 +20,9 @@ def run_schedules(count):
 def test_each_row_counts_once_when_summing_relays_fail():
     statistics = run_schedules(200)
     expected = ["complete", "held_accepted", "held_discarded", "subtotal_lost", "repeated"]
-    assert all(statistics[name] for name in [*expected, "stale", "duplicate", "overlap", "release"])
+    assert all(
+        statistics[name] for name in [*expected, "stale", "duplicate", "overlap", "borrowed"]
+    )
     assert not statistics["repeated_without_failure"]
 
 

@@ -8,7 +8,6 @@ from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.protocol.messages import (
     Contribution,
-    Release,
     ScanReply,
     TaskFailure,
     TaskProgress,
@@ -24,7 +23,6 @@ class RunningTask:
         positions = {file.block_id: index for index, file in enumerate(files)}
         self.task = task
         self.ranges = sorted(task.ranges, key=lambda rows: positions.get(rows[0], len(files)))
-        self.released_ranges = ()
         self.seconds_per_row = seconds / count_rows(task.ranges)
         self.seconds = 0.0
 
@@ -41,14 +39,6 @@ class RunningTask:
         return TaskProgress(
             token.job_id, token.exchange_index, self.task.index, self.seconds, count_rows(finished)
         )
-
-    def release_ranges(self, ranges):
-        released = [
-            rows for rows in self.ranges[self.count_finished_ranges() + 1 :] if rows in ranges
-        ]
-        self.ranges = [rows for rows in self.ranges if rows not in released]
-        self.released_ranges += tuple(released)
-        return Release(self.task.token, self.task.index, self.released_ranges)
 
 
 class SimulatedWorker:
@@ -105,7 +95,6 @@ class SimulatedWorker:
             count_rows(ranges),
             running.seconds,
             aggregate,
-            running.released_ranges,
         )
 
     def has_rows(self, block_id, start, stop):

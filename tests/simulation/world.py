@@ -22,7 +22,6 @@ from fewround.protocol.messages import (
     Contribution,
     Heartbeat,
     HeartbeatRequest,
-    ReleaseRequest,
     Scan,
     Task,
 )
@@ -301,12 +300,8 @@ class World:
             self._send_to_leader(leader, worker, Heartbeat(progress, probed_at=message.sent_at))
         elif isinstance(message, Cancellation):
             worker.running_tasks.pop((message.token, message.index), None)
-        elif isinstance(message, ReleaseRequest):
-            if running := worker.running_tasks.get((message.token, message.index)):
-                release = running.release_ranges(message.ranges)
-                self.statistics["release"] += bool(release.ranges)
-                self._send_to_leader(leader, worker, release)
         elif (message.token, message.index) not in worker.running_tasks:
+            self.statistics["borrowed"] += bool(message.borrowed_block_ids)
             seconds = worker.seconds_per_task * self.random.uniform(0.5, 2)
             running = RunningTask(message, worker.files, seconds)
             worker.running_tasks[message.token, message.index] = running

@@ -189,7 +189,7 @@ class SegmentWorker:
 
     async def check_reply(self, task, request, reply):
         """Compare the score with that of the dense oracle, over the files of the same rows."""
-        ranges = tuple(rows for rows in task.ranges if rows not in reply.released_ranges)
+        ranges = task.ranges
         dense = DenseSumsRequest(request.design, request.queries[0].estimate)
         content = Raw(encode_value(dense))
         expected = await self._run_plain_task(replace(task, ranges=ranges, request=content))

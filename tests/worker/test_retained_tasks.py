@@ -110,7 +110,6 @@ async def test_adopted_task_reports_progress_precedes_new_ones_and_can_be_cancel
     await worker.send_task(SECOND)
     assert worker.started[0].rank < worker.started[1].rank < (1, 0.0)
     assert worker.retained.translate_progress([progress]) == (TaskProgress("job", 4, 7, 1.0, 10),)
-    assert worker.retained.find_task(SECOND.token, 7) == FIRST
     worker.retained.cancel_task(SECOND.token, 7)
     await settle_tasks()
     assert worker.cancelled == [FIRST]

@@ -16,7 +16,7 @@ from fewround.kernels.fused.execution import Execution
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.protocol.aggregate import unpack_result
-from fewround.protocol.messages import ReleaseRequest, TaskFailure, count_rows
+from fewround.protocol.messages import TaskFailure, count_rows
 from fewround.segments.buffers import BufferReader
 from fewround.segments.builder import SegmentBuilder
 from fewround.segments.format import Part
@@ -598,7 +598,7 @@ async def test_segments_precede_columns_and_may_exceed_the_cache(create_worker, 
 
 
 @run_in_event_loop
-async def test_steps_keep_segments_whole_and_ranges_can_be_released(create_worker, monkeypatch):
+async def test_steps_keep_segments_whole(create_worker, monkeypatch):
     monkeypatch.setattr(groups, "TARGET_ROW_COUNT", ROW_COUNT)
     worker = create_worker()
     ranges, request = await commit_months(worker, range(4)), worker.create_request()
@@ -607,9 +607,6 @@ async def test_steps_keep_segments_whole_and_ranges_can_be_released(create_worke
     await asyncio.sleep(0)
     (running,) = worker.service._running.values()
     assert [step for step, _ in running.steps] == [item.sources for item in worker.records[:2]]
-    assert not worker.service.release_ranges(ReleaseRequest(task.token, 0, ranges[-4:])).ranges
-    release = worker.service.release_ranges(ReleaseRequest(task.token, 0, ranges[-3:]))
-    assert set(release.ranges) == set(ranges[-3:])
     await worker.check_reply(task, request, await call)
 
 

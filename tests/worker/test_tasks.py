@@ -10,7 +10,7 @@ from fewround.blocks.caches.derived_store import DerivedStore
 from fewround.blocks.reading.reader import BlockReader
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.codec import encode_value
-from fewround.protocol.messages import ReleaseRequest, Task, Token
+from fewround.protocol.messages import Task, Token
 from fewround.worker import tasks
 from fewround.worker.idle import IdleQueue
 from fewround.worker.runner import TaskRunner
@@ -61,33 +61,16 @@ def site(tmp_path, monkeypatch):
 
 
 @run_in_event_loop
-async def test_reply_lacks_exactly_the_released_ranges(site):
-    service, task = site.start_worker(), site.create_task()
-    call = asyncio.create_task(service.run_task(task))
-    await asyncio.sleep(0)
-    started = ReleaseRequest(task.token, 0, (site.ranges[0], site.ranges[-1]))
-    assert service.release_ranges(started).ranges == ()
-    release = service.release_ranges(ReleaseRequest(task.token, 0, site.ranges[-3:]))
-    reply = await call
-    assert set(release.ranges) == set(reply.released_ranges) == set(site.ranges[-3:])
-    result = unpack_result(reply.aggregate, REQUEST.create_result())
-    assert reply.row_count == result.selected_row_count == (FILE_COUNT - 3) * ROW_COUNT
-    assert result.summaries[0].extremes.maximum == FILE_COUNT - 4
-    assert service.release_ranges(ReleaseRequest(task.token, 0, site.ranges)) is None
-
-
-@run_in_event_loop
-async def test_step_that_waits_in_the_engine_can_be_released(site):
+async def test_steps_count_each_row_once(site):
     service, task = site.start_worker(), site.create_task()
     call = asyncio.create_task(service.run_task(task))
     await asyncio.sleep(0)
     (running,) = service._running.values()
-    _, second = (ranges for ranges, _ in running.steps)
-    release = service.release_ranges(ReleaseRequest(task.token, 0, second[-1:]))
+    assert running.steps and running.pending
     reply = await call
-    assert release.ranges == reply.released_ranges == second[-1:]
     result = unpack_result(reply.aggregate, REQUEST.create_result())
-    assert reply.row_count == result.selected_row_count == (FILE_COUNT - 1) * ROW_COUNT
+    assert reply.row_count == result.selected_row_count == FILE_COUNT * ROW_COUNT
+    assert result.summaries[0].extremes.maximum == FILE_COUNT - 1
 
 
 @run_in_event_loop

@@ -109,14 +109,6 @@ class PreparationRequest(_Message, frozen=True):
     model_names: frozenset[str] | None = None  # all registered ones; others lose that protection
 
 
-class ReleaseRequest(_Message, frozen=True):
-    """Asks a task to leave out `ranges`, unless it has started any of them. `Release` answers."""
-
-    token: Token
-    index: int
-    ranges: tuple[RowRange, ...]
-
-
 class Cancellation(_Message, frozen=True):
     token: Token
     index: int
@@ -194,7 +186,7 @@ class TaskProgress(Struct, frozen=True, array_like=True, gc=False):
     exchange_index: int
     index: int
     seconds: Annotated[float, Meta(ge=0, le=1e9)]  # without time spent waiting for other tasks
-    # The finished rows. It stays 0 for a task that cannot release ranges.
+    # The finished rows. It stays 0 for a task that runs as one step.
     row_count: Annotated[int, Meta(ge=0)]
 
 
@@ -203,14 +195,6 @@ class Heartbeat(_Message, frozen=True):
     is_warming_up: bool = False  # it has restarted, and is decoding its rows again
     probed_at: Annotated[float, Meta(ge=0, le=1e12)] | None = None  # `HeartbeatRequest.sent_at`
     is_uploading: bool = False  # the receiver made it, since a part of a large message has arrived
-
-
-class Release(_Message, frozen=True):
-    """All the ranges that a task has left out so far."""
-
-    token: Token
-    index: int
-    ranges: tuple[RowRange, ...]
 
 
 class InventoryDelta(Struct, frozen=True, array_like=True):
@@ -237,7 +221,6 @@ class Contribution(_Message, frozen=True):
     row_count: int
     seconds: float  # of computation, without time spent waiting for other tasks
     aggregate: Aggregate
-    released_ranges: tuple[RowRange, ...] = ()  # the task's ranges that `aggregate` lacks
     saved_row_count: int = 0  # by segments: the work was that of `row_count` less this many rows
 
     def __post_init__(self) -> None:
@@ -345,7 +328,6 @@ CoordinatorMessage = (
     | Scan
     | Task
     | Cancellation
-    | ReleaseRequest
     | PreparationRequest
     | ListingRequest
     | ShareUpdate
@@ -363,7 +345,6 @@ WorkerMessage = (
     | SummableContribution
     | TaskFailure
     | TaskRequest
-    | Release
     | ListingReply
     | ShareReport
     | OutputReply

@@ -54,11 +54,6 @@ class RetainedTasks:
             return reply
         return replace(reply, token=task.token, index=task.index)
 
-    def find_task(self, token: Token, index: int) -> Task | None:
-        """Return the running task, perhaps of an earlier leader, that answers this one."""
-        computation = self._find_computation(token, index)
-        return computation.task if computation else None
-
     def cancel_task(self, token: Token, index: int) -> None:
         if computation := self._find_computation(token, index):
             computation.result.cancel()

@@ -154,7 +154,7 @@ class TaskRunner:
             self._reader.cache.set_sharing(self._queue.has_concurrent_scans())
         seconds = time.perf_counter() - start_time - entry.waited_seconds
         row_count, (aggregate, saved_count) = count_rows(task.ranges), outcome
-        return Contribution(task.token, task.index, row_count, seconds, aggregate, (), saved_count)
+        return Contribution(task.token, task.index, row_count, seconds, aggregate, saved_count)
 
     def _get_scan(self, task: Task) -> ScanProgress | None:
         """The steps of a task continue one scan."""

@@ -35,7 +35,6 @@ from fewround.protocol.messages import (
     PreparationRequest,
     Registration,
     RegistrationRequest,
-    ReleaseRequest,
     RowRange,
     Scan,
     ScanReply,
@@ -160,11 +159,6 @@ class Session:
             case Cancellation(token, index) if (token, index) in self._requests:
                 worker.retained_tasks.cancel_task(token, index)
                 self._requests[token, index].cancel()
-            case ReleaseRequest(token, index):
-                if task := worker.retained_tasks.find_task(token, index):
-                    message = replace(message, token=task.token, index=task.index)
-                if release := worker.tasks.release_ranges(message):
-                    await self._send_message(replace(release, token=token, index=index))
             case LeaderState():
                 self._record_leader_state(message)
             case PreparationRequest():

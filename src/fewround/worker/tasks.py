@@ -1,7 +1,7 @@
-"""A worker's tasks in progress, whose last ranges replicas can take over (journal/stragglers.md).
+"""A worker's tasks in progress (journal/stragglers.md).
 
-A long task runs as a sequence of *steps*. Each step is a task of its own for the engine, so its
-result covers exactly its ranges, and a range whose step has not started can be released.
+A long task runs as a sequence of *steps*, each a task of its own for the engine. The finished steps
+tell the leader how long the task will take, and so whether a hedge would be faster.
 """
 
 import asyncio
@@ -15,8 +15,6 @@ from msgspec.structs import replace
 from fewround.passes.registry import inspect_request
 from fewround.protocol.messages import (
     Contribution,
-    Release,
-    ReleaseRequest,
     RowRange,
     Task,
     TaskFailure,
@@ -41,7 +39,6 @@ class _RunningTask:
     steps: deque[tuple[Ranges, asyncio.Task[Contribution | TaskFailure]]] = field(
         default_factory=deque
     )  # the running step, and the one that waits in the engine
-    released: list[RowRange] = field(default_factory=list)
     seconds: float = 0.0  # for which it has had the lowest rank
     finished_row_count: int = 0
     finished_seconds: float = 0.0  # the value of `seconds` after the last finished step
@@ -102,20 +99,6 @@ class TaskService:
         self._account_time()
         return tuple(running.describe_progress() for running in self._running.values())
 
-    def release_ranges(self, request: ReleaseRequest) -> Release | None:
-        """Return None if the task has ended, since its reply lists what it left out."""
-        running, offered = self._running.get((request.token, request.index)), set(request.ranges)
-        if running is None:
-            return None
-        waiting = running.steps[-1][0] if len(running.steps) > 1 else ()
-        if offered <= {*waiting, *running.pending}:
-            if not offered.isdisjoint(waiting):
-                running.steps.pop()[1].cancel()
-                running.pending.extendleft(reversed(waiting))
-            running.released += offered
-            running.pending = deque(rows for rows in running.pending if rows not in offered)
-        return Release(request.token, request.index, tuple(running.released))
-
     async def _run_steps(
         self, running: _RunningTask, groups: list[Ranges]
     ) -> Contribution | TaskFailure:
@@ -139,8 +122,7 @@ class TaskService:
         finally:
             for _, call in steps:
                 call.cancel()
-        reply = merge_contributions(replies, running.seconds)
-        return replace(reply, released_ranges=tuple(running.released))
+        return merge_contributions(replies, running.seconds)
 
     def _take_step(
         self, pending: deque[RowRange], groups: Mapping[RowRange, Ranges]

@@ -40,10 +40,28 @@ def test_paused_worker_is_hedged_on_all_other_holders():
     scenario.complete_task("third")
     scenario.advance_time(0.6)
     scenario.complete_task("second")
-    scenario.complete_task("first")  # it resumes after half of its rows were counted elsewhere
     scenario.complete_task("third")
     assert [entry[:2] for entry in scenario.get_coverage()[:2]] == [("second", "a"), ("third", "b")]
-    assert scenario.outputs[0].discarded["overlap"] == 1
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_paused_worker_keeps_its_task_until_it_is_silent(is_silent):
+    scenario = Scenario(first="ab", second="cda", third="cdb")
+    scenario.open_job()
+    scenario.core.planner.cached_block_ids["first"] = "a", "b"
+    scenario.core.registry.speeds["first"] = 2.0
+    scenario.start_exchange()
+    scenario.paused.add("first")
+    scenario.complete_task("second")
+    scenario.complete_task("third")
+    scenario.advance_time(4.5 if is_silent else 3.0)
+    scenario.complete_task("second", scenario.tasks["second"][1])
+    scenario.complete_task("first")  # it resumes after a replica has computed half of its rows
+    if is_silent:
+        scenario.complete_task("third", scenario.tasks["third"][1])
+    expected = [("second", "a"), ("third", "b")] if is_silent else [("first", "a"), ("first", "b")]
+    assert sorted(x[:2] for x in scenario.get_coverage() if x[1] in "ab") == expected
+    assert scenario.outputs[0].discarded["overlap"] == is_silent
 
 
 def test_slow_worker_is_hedged_and_then_cancelled():

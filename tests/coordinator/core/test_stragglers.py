@@ -13,8 +13,6 @@ from fewround.protocol.messages import (
     Contribution,
     Heartbeat,
     HeartbeatRequest,
-    Release,
-    ReleaseRequest,
     Scan,
     ScanReply,
     Task,
@@ -68,14 +66,10 @@ class Cluster:
         messages, self.sent = self.sent, []
         return [item for item in messages if isinstance(item[1], message_type)]
 
-    def complete_task(self, worker, task, released=()):
-        row_count = count_rows(task.ranges) - count_rows(released)
-        self.send(
-            worker,
-            Contribution(
-                task.token, task.index, row_count, row_count * 1e-8, Aggregate(), released
-            ),
-        )
+    def complete_task(self, worker, task):
+        row_count = count_rows(task.ranges)
+        reply = Contribution(task.token, task.index, row_count, row_count * 1e-8, Aggregate())
+        self.send(worker, reply)
 
     def advance_time(self, seconds, round_trip=0.0):
         for _ in range(round(seconds / TICK_SECONDS)):
@@ -111,75 +105,80 @@ def leave_slow_task(cluster):
     return tasks["slow"]
 
 
-def test_task_that_waits_in_a_queue_is_not_hedged(cluster):
+def report_steady_progress(cluster, task, total_seconds, tick_count):
+    """The other tasks have taken 0.2 s."""
+    for index in range(tick_count):
+        seconds = 0.2 + 0.1 * index
+        cluster.report_progress(task, seconds, int(20 * ROW_COUNT * seconds / total_seconds))
+
+
+@pytest.mark.parametrize("seconds", [0.0, 0.3], ids=["queued", "running"])
+def test_overdue_task_is_hedged_once_on_idle_replicas(cluster, seconds):
     task = leave_slow_task(cluster)
-    for _ in range(80):
-        cluster.report_progress(task, 0.0, 0)
+    cluster.report_progress(task, seconds, 0)
+    assert cluster.sent == []
+    for _ in range(20):
+        cluster.report_progress(task, seconds, 0)
+    hedges = cluster.take_messages(Task)
+    assert sorted(rows for _, hedge in hedges for rows in hedge.ranges) == sorted(task.ranges)
+    for worker, hedge in hedges:
+        assert len(hedge.borrowed_block_ids) == len(hedge.ranges)
+        cluster.complete_task(worker, hedge)
+    assert cluster.list_counted_workers() == {"fast", "other"}
+    assert cluster.start_exchange()["slow"].ranges is task.ranges
+
+
+@pytest.mark.parametrize(("total_seconds", "is_hedged"), [(0.4, False), (0.8, True)])
+def test_task_is_hedged_only_if_replicas_can_beat_its_progress(cluster, total_seconds, is_hedged):
+    report_steady_progress(cluster, leave_slow_task(cluster), total_seconds, 3)
+    assert bool(cluster.take_messages(Task)) == is_hedged
+
+
+def test_replicas_that_lost_to_a_task_hedge_only_a_far_later_one_for_a_minute(cluster):
+    hedge_counts = []
+    for total_seconds, idle_seconds in (0.8, 0), (0.8, 0), (9.0, 61), (0.8, 0):
+        report_steady_progress(cluster, task := leave_slow_task(cluster), total_seconds, 6)
+        hedge_counts.append(len(cluster.take_messages(Task)))
+        cluster.complete_task("slow", task)
+        cluster.sent.clear()
+        for _ in range(10 * idle_seconds):
+            cluster.report_progress(task, 0.0, 0)
+    assert hedge_counts == [2, 0, 2, 2]
+
+
+def test_workers_that_are_all_slow_are_not_hedged(cluster):
+    cluster.start_exchange()
+    cluster.advance_time(8)
     assert cluster.sent == []
 
 
-def test_task_without_progress_is_hedged_once_decoding_would_be_faster(cluster):
-    task = leave_slow_task(cluster)
-    cluster.report_progress(task, 0.7, 0)
-    assert cluster.sent == []
-    cluster.report_progress(task, 1.0, 0)
-    hedges = [hedge for _, hedge in cluster.take_messages(Task)]
-    assert sorted(rows for hedge in hedges for rows in hedge.ranges) == sorted(task.ranges)
-    assert all(len(hedge.borrowed_block_ids) == len(hedge.ranges) for hedge in hedges)
+@pytest.mark.parametrize(("seconds", "hedged_count"), [(0.8, 1), (1.3, 8)])
+def test_many_late_workers_are_hedged_only_once_they_are_lost(seconds, hedged_count):
+    cluster = Cluster([f"w{index}" for index in range(20)])
+    tasks = cluster.start_exchange()
+    cluster.paused.update(list(tasks)[:8])
+    cluster.advance_time(seconds)
+    hedges = [task for _, task in cluster.take_messages(Task)]
+    assert sum(count_rows(task.ranges) for task in hedges) == 3 * ROW_COUNT * hedged_count
+    for worker, task in tasks.items():
+        cluster.complete_task(worker, task)
+    assert cluster.list_counted_workers() == tasks.keys()
 
 
-def offer_end_of_slow_task(cluster):
-    """Return the slow task, and its offers by worker."""
-    task = leave_slow_task(cluster)
-    cluster.report_progress(task, 0.2, 5 * ROW_COUNT)
-    return task, dict(cluster.take_messages(Task))
-
-
-@pytest.mark.parametrize("is_release_lost", [False, True])
-def test_idle_replicas_take_the_end_of_a_slow_task(cluster, is_release_lost):
-    task, offers = offer_end_of_slow_task(cluster)
-    offered = [rows for offer in offers.values() for rows in offer.ranges]
-    assert sorted(offered) == sorted(task.ranges)[-2:]
-    cluster.complete_task("fast", offers["fast"])
-    cluster.handle_event(events.TimeElapsed(0.01))
-    [(worker, request)] = cluster.take_messages(ReleaseRequest)
-    assert (worker, request.ranges) == ("slow", tuple(offers["fast"].ranges))
-    if not is_release_lost:
-        cluster.send("slow", Release(task.token, task.index, request.ranges))
-    cluster.complete_task("slow", task, request.ranges)
-    [result] = cluster.outputs
-    assert not any(result.discarded.values())
-    assert [len(x.ranges) for x in result.contributions if x.worker == "slow"] == [19]
-    assert cluster.list_counted_workers() == set(WORKERS)
-    assert set(cluster.start_exchange()["slow"].ranges) == set(task.ranges)
-
-
-@pytest.mark.parametrize("is_answered", [False, True])
-def test_offer_that_is_late_or_not_released_delays_no_exchange(cluster, is_answered):
-    task, offers = offer_end_of_slow_task(cluster)
-    if is_answered:
-        cluster.complete_task("fast", offers["fast"])
-    cluster.handle_event(events.TimeElapsed(0.01))
-    assert len(cluster.take_messages(ReleaseRequest)) == is_answered
-    cluster.complete_task("slow", task)
-    assert [len(entry.ranges) for entry in cluster.outputs[0].contributions] == [20, 20, 20]
-    assert cluster.list_counted_workers() == set(WORKERS)
-    assert "other" in dict(cluster.take_messages(Cancellation))
-
-
-def test_offer_has_a_whole_series(cluster, monkeypatch):
-    paths = [f"month=2030-0{index % 5 + 1}/part-{index // 5:02d}.pq" for index in range(60)]
-    blocks = tuple(
-        Block(block.id, path, ROW_COUNT) for block, path in zip(BLOCKS, paths, strict=True)
-    )
-    files = sorted((block.path, block.id, ROW_COUNT) for block in blocks)
-    monkeypatch.setitem(globals(), "BLOCKS", blocks)
-    monkeypatch.setitem(globals(), "INVENTORY", Inventory(tuple(FileEntry(*x) for x in files)))
-    task, offers = offer_end_of_slow_task(cluster)
-    assert offers
-    for offer in offers.values():
-        parts = {int(rows[0]) // 5 for rows in offer.ranges}
-        assert set(offer.ranges) == {rows for rows in task.ranges if int(rows[0]) // 5 in parts}
+def test_late_worker_gets_its_task_and_can_finish_before_its_replicas():
+    cluster = Cluster(MANY_WORKERS)
+    expected = cluster.start_exchange()["w0"].ranges
+    cluster.paused.add("w0")
+    cluster.advance_time(0.5)
+    complete_all_tasks(cluster)
+    assert cluster.core.registry.get_liveness("w0") is Liveness.LATE
+    assert cluster.start_exchange()["w0"].ranges is expected
+    entries = list(cluster.core.jobs["job"].exchange.outstanding.values())
+    hedges = [entry for entry in entries if entry.original]
+    for entry in [hedges[0], *(entry for entry in entries if not entry.original)]:
+        cluster.complete_task(entry.worker, entry.task)
+    assert len(cluster.outputs) == 2
+    assert len(cluster.outputs[-1].contributions) == len(MANY_WORKERS)
 
 
 def test_rows_that_a_replica_hashed_in_a_commit_become_its_own(cluster):
@@ -203,21 +202,25 @@ def test_rows_that_a_replica_hashed_in_a_commit_become_its_own(cluster):
     assert all(set(task.ranges) <= set(following[worker].ranges) for worker, task in takeovers)
 
 
-def test_replicas_that_compute_for_another_job_take_nothing(cluster):
+@pytest.mark.parametrize(("seconds", "is_hedged"), [(0.0, False), (0.5, False), (1.0, True)])
+def test_replicas_that_compute_for_another_job_hedge_only_a_task_that_hangs(
+    cluster, seconds, is_hedged
+):
     task = leave_slow_task(cluster)
     cluster.start_exchange("second")
-    cluster.report_progress(task, 0.2, 5 * ROW_COUNT)
-    assert cluster.sent == []
+    for _ in range(20):
+        cluster.report_progress(task, seconds, 0)
+    assert bool(cluster.sent) == is_hedged
 
 
-def test_idle_replicas_take_rows_while_another_job_has_an_exchange(cluster):
+def test_idle_replicas_hedge_while_another_job_has_an_exchange(cluster):
     task = leave_slow_task(cluster)
     tasks = cluster.start_exchange("second")
     for worker in WORKERS[:2]:
         cluster.complete_task(worker, tasks[worker])
-    cluster.report_progress(task, 0.2, 5 * ROW_COUNT)
-    assert {(name, x.token) for name, x in cluster.take_messages(Task)} == {
-        (worker, task.token) for worker in WORKERS[:2]
+    report_steady_progress(cluster, task, 2.0, 8)
+    assert {(name, x.token.job_id) for name, x in cluster.take_messages(Task)} >= {
+        (worker, "job") for worker in WORKERS[:2]
     }
 
 
@@ -263,12 +266,16 @@ def test_some_of_the_hedges_do_not_invalidate_the_task(cluster):
 
 
 def test_false_alarm_withdraws_the_hedges(cluster):
-    task, hedges = hedge_suspect(cluster)
+    tasks = cluster.start_exchange()
+    cluster.paused.add("slow")
+    cluster.advance_time(0.15)
+    hedges = dict(cluster.take_messages(Task))
     cluster.paused.clear()
     cluster.advance_time(0.05)
-    assert dict(cluster.take_messages(Cancellation)).keys() == hedges.keys()
+    assert dict(cluster.take_messages(Cancellation)).keys() == hedges.keys() == {"fast", "other"}
     cluster.complete_task("fast", hedges["fast"])  # before its cancellation arrived
-    cluster.complete_task("slow", task)
+    for worker, task in tasks.items():
+        cluster.complete_task(worker, task)
     assert cluster.list_counted_workers() == set(WORKERS)
 
 
@@ -428,7 +435,7 @@ def test_layout_does_not_change_the_speed_of_a_worker(cluster, work_share, secon
     task = leave_slow_task(cluster)
     row_count = count_rows(task.ranges)
     saved_count = round((1 - work_share) * row_count)
-    reply = Contribution(task.token, task.index, row_count, seconds, Aggregate(), (), saved_count)
+    reply = Contribution(task.token, task.index, row_count, seconds, Aggregate(), saved_count)
     cluster.send("slow", reply)
     assert len(cluster.outputs) == 2
     assert cluster.core.registry.speeds.get("slow", 1.0) == pytest.approx(1.0)

@@ -1,8 +1,8 @@
 """With this directory on PYTHONPATH, the nodes of a small cluster take the paths of a large one.
 
-Workers connect through relays, tasks run in steps whose last ranges replicas can take, and a block
-has several stored sums. Workers pack segments, and coordinators restart from checkpoints. Each
-released range, loaded checkpoint and pass over merged rows is logged, so that a run can count them.
+Workers connect through relays, tasks run in steps, and a block has several stored sums. Workers
+pack segments, and coordinators restart from checkpoints. Each loaded checkpoint and pass over
+merged rows is logged, so that a run can count them.
 """
 
 import importlib
@@ -12,7 +12,6 @@ import sys
 NODE_MODULES = {"fewround.cluster.launcher", "fewround.worker.child"}
 LIMITS = {
     "coordinator.relays.listener": {"_DIRECT_WORKER_COUNT": 0, "_MAXIMUM_DEFAULT_RELAY_COUNT": 2},
-    "coordinator.core.offers": {"_MINIMUM_RANGE_ROWS": 1000},
     "coordinator.core.scheduler": {"_MINIMUM_PART_ROWS": 5000},
     "coordinator.leadership.checkpoints": {"_MINIMUM_BLOCK_COUNT": 0},
     "coordinator.leadership.standby": {"_CHECKPOINT_POLL_SECONDS": 0.1},
@@ -37,20 +36,6 @@ def apply_limits():
             if not hasattr(module, name):
                 raise SystemExit(f"{module.__name__} has no limit {name}")
             setattr(module, name, value)
-
-
-def log_releases():
-    from fewround.worker.tasks import TaskService
-
-    release_ranges = TaskService.release_ranges
-
-    def release_and_log(service, request):
-        release = release_ranges(service, request)
-        if release and release.ranges:
-            print("ranges_released", flush=True)
-        return release
-
-    TaskService.release_ranges = release_and_log
 
 
 def log_loaded_checkpoints():
@@ -82,6 +67,5 @@ def log_merged_rows():
 
 if NODE_MODULES & set(sys.orig_argv):
     apply_limits()
-    log_releases()
     log_loaded_checkpoints()
     log_merged_rows()

@@ -2,24 +2,15 @@
 
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from typing import NamedTuple
 
 from fewround.coordinator.core.parts import Part
-from fewround.protocol.messages import Contribution, RowRange, Task, TaskProgress
+from fewround.protocol.messages import Contribution, Task, TaskProgress
 
 
 class TaskState(Enum):
     RUNNING = auto()
-    SLOW = auto()  # it may be hedged, and a quorum does not wait for it
-    SUPERSEDED = auto()  # its worker is not ready, so its rows have other tasks
-
-
-class RangeGroup(NamedTuple):
-    """Ranges of a task that move to another of their `holders` only together."""
-
-    ranges: list[RowRange]
-    holders: tuple[str, ...]
-    preceding_row_count: int  # that the task computes before them
+    SLOW = auto()  # it has had a core for far longer than usual, so a quorum does not wait for it
+    SUPERSEDED = auto()  # its rows have other tasks, whose replies count singly
 
 
 @dataclass(slots=True, eq=False)
@@ -28,7 +19,7 @@ class Assignment:
 
     worker: str
     task: Task
-    part: Part  # the task's rows, without those that the worker has released
+    part: Part
     assigned_at: float
     sent_at: float
     is_takeover: bool  # its rows were another worker's when the exchange began
@@ -36,17 +27,17 @@ class Assignment:
     was_suspect: bool = False  # its times may include a pause of its worker
     # Tasks that tile `part`. Their replies count only together, so that none invalidates this task.
     hedges: list["Assignment"] = field(default_factory=list)
-    original: "Assignment | None" = None  # of a hedge or an offer
-    reply: Contribution | None = None  # of a hedge or an offer, until it counts
+    original: "Assignment | None" = None  # of a hedge
+    reply: Contribution | None = None  # of a hedge, until it counts
+    # Once it is overdue: the sets of other holders, for a sample of its ranges.
+    holder_sets: set[frozenset[str]] | None = None
+    # If it is hedged because it is overdue: the hedges' time at the exchange's usual speed.
+    nominal_hedge_seconds: float | None = None
     # From its assignment or its worker's previous reply, whichever is later, until its own reply.
     service_seconds: float | None = None
     progress: TaskProgress | None = None
     reported_at: float = 0.0
     stalled_since: float = 0.0  # the value of `progress.seconds` when its row count last grew
-    # Tasks with some of its last ranges. The reply of each counts if this task releases those.
-    offers: list["Assignment"] = field(default_factory=list)
-    unoffered_groups: list[RangeGroup] | None = None  # once it is late; the last rows come first
-    is_release_requested: bool = False  # of an offer
 
     @property
     def is_duplicated(self) -> bool:

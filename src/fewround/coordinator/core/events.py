@@ -17,8 +17,6 @@ from fewround.protocol.messages import (
     Contribution,
     Heartbeat,
     HeartbeatRequest,
-    Release,
-    ReleaseRequest,
     Scan,
     ScanReply,
     Task,
@@ -47,7 +45,7 @@ class WorkerDisconnected(Struct, frozen=True):
 
 class MessageReceived(Struct, frozen=True):
     worker: str
-    message: Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest | Release
+    message: Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest
 
 
 class TimeElapsed(Struct, frozen=True):
@@ -155,7 +153,7 @@ Event = (
 
 class Send(Struct, frozen=True):
     worker: str
-    message: Scan | Task | Cancellation | ReleaseRequest | HeartbeatRequest
+    message: Scan | Task | Cancellation | HeartbeatRequest
     packed_ranges: PackedRanges | None = None  # replaces a task's ranges, which are then a `Part`
 
 

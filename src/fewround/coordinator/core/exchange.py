@@ -20,8 +20,7 @@ from fewround.coordinator.core.events import (
     Send,
 )
 from fewround.coordinator.core.inventory_scan import RETRANSMISSION_SECONDS
-from fewround.coordinator.core.offers import choose_offers
-from fewround.coordinator.core.parts import Part, borrow_ranges, create_part
+from fewround.coordinator.core.parts import Part, borrow_ranges
 from fewround.coordinator.core.reply_sums import HeldContribution, ReplySums, get_reply_shape
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
 from fewround.coordinator.core.scheduler import Candidate, divide_rows
@@ -33,14 +32,11 @@ from fewround.protocol.aggregate import NO_SUMS
 from fewround.protocol.messages import (
     Cancellation,
     Contribution,
-    Release,
-    ReleaseRequest,
     RowRange,
     Task,
     TaskFailure,
     TaskProgress,
     TaskRequest,
-    count_rows,
 )
 
 _RETRY_SECONDS = 1.0
@@ -72,7 +68,10 @@ class ExchangeRun:
         self.failure_messages: dict[str, str] = {}  # by worker
         self.rows_per_second: dict[str, float] = {}
         self.sums = ReplySums(request.reply_shape[0])
-        self._policy = StragglerPolicy(request, job.snapshot.row_count, registry, locations)
+        self._policy = StragglerPolicy(
+            request, job.snapshot.row_count, job.is_commit, registry, locations
+        )
+        self.started_at = registry.now
         self._job = job
         self._request = request
         self._registry = registry
@@ -80,7 +79,6 @@ class ExchangeRun:
         self._budget = budget
         self._assignments: list[Assignment] = []
         self._hedged: list[Assignment] = []  # those with `hedges`
-        self._offers: list[Assignment] = []  # those that may still count
         # By worker and block id (None for every block), when it may be tried again.
         self._exclusions: dict[tuple[str, str | None], float] = {}
         # By worker and block id of an exclusion, the failed task's ranges of that block.
@@ -100,14 +98,6 @@ class ExchangeRun:
         return self._policy.covered_row_count
 
     @property
-    def has_relieved_workers(self) -> bool:
-        """Whether a worker that responds may have lost a task: for its speed, or for a failure."""
-        return bool(self.failure_messages) or any(
-            entry.state is TaskState.SLOW and not (entry.was_suspect or entry.is_takeover)
-            for entry in self._assignments
-        )
-
-    @property
     def has_failed_tasks(self) -> bool:
         """Whether a task has failed for another cause than an unreadable block."""
         return any(self._failure_counts.values())
@@ -118,8 +108,9 @@ class ExchangeRun:
         """Give each of `parts` to its worker if that is plannable, and schedule the other rows.
 
         `new_ranges` has, for each part, its ranges of the request's `new_block_ids`.
+        A late worker also gets its task, since it may return before its replicas have the rows.
         """
-        warm = set(self._registry.list_plannable_workers())
+        warm = {*self._registry.list_plannable_workers(), *self._registry.list_late_workers()}
         self._has_subtotals = self._request.allows_subtotals and self.sums.exceeds_memory(
             len(parts)
         )
@@ -145,8 +136,6 @@ class ExchangeRun:
         assignment = self._assignments[message.index]
         if message.index in self.accepted or assignment.reply:
             return Discard.DUPLICATE
-        if message.released_ranges:  # its `Release` may have been lost
-            self._apply_release(assignment, message.released_ranges)
         if not message.aggregate.errors and (
             message.row_count != assignment.part.row_count
             or get_reply_shape(message) != self._request.reply_shape
@@ -160,11 +149,15 @@ class ExchangeRun:
         if assignment.progress and assignment.progress.row_count == message.row_count:
             assignment.service_seconds = message.seconds  # its reply has waited for a grant
         if not (original := assignment.original):
+            if assignment.hedges:
+                self._policy.record_hedges(assignment, is_finished=False)
             return self._accept_reply(assignment, message)
-        if assignment not in original.hedges + original.offers:  # it was withdrawn
+        if assignment not in original.hedges:  # it was withdrawn
             return Discard.OVERLAP
         assignment.reply = message
-        if original.hedges and all(hedge.reply for hedge in original.hedges):
+        is_needed = original.task.index not in self.accepted
+        if is_needed and all(hedge.reply for hedge in original.hedges):
+            self._policy.record_hedges(original, is_finished=True)
             self._promote_hedges(original)
         return None
 
@@ -173,11 +166,6 @@ class ExchangeRun:
         is_current = progress.exchange_index == self.coverage.token.exchange_index
         if entry and entry.worker == worker and is_current:
             entry.record_progress(progress, self._registry.now)
-
-    def record_release(self, worker: str, message: Release) -> None:
-        entry = self.outstanding.get(message.index)
-        if entry and entry.worker == worker and self.coverage.is_current(message.token):
-            self._apply_release(entry, message.ranges)
 
     def record_failure(self, worker: str, message: TaskFailure) -> None:
         if not self.coverage.is_current(message.token) or not self._is_assigned(worker, message):
@@ -206,20 +194,17 @@ class ExchangeRun:
 
     def check_timeouts(self, busy_workers: Set[str]) -> list[Send]:
         """Relieve stragglers, retransmit old tasks and assign the rows that have no task."""
-        now = self._registry.now
-        instructions = []
-        for entry in self.outstanding.values():
-            self._registry.check_reply(entry.worker, entry.assigned_at)
-            entry.was_suspect |= self._registry.is_suspect(entry.worker)
+        now, instructions = self._registry.now, []
+        for entry in (
+            self.outstanding.values() if now - self.started_at > RETRANSMISSION_SECONDS else ()
+        ):
             uploaded_at = self._registry.upload_times.get(entry.worker, 0.0)  # perhaps its reply
             if now - max(entry.sent_at, uploaded_at) > RETRANSMISSION_SECONDS:
                 entry.sent_at = now
                 instructions.append(self._send_task(entry))
-        if self._exclusions:
-            busy_workers = {*busy_workers, *(name for name, _ in self._exclusions)}
-        instructions += self._review_offers() + self._start_offers(busy_workers)
-        self._policy.mark_slow_tasks(self.outstanding.values())
-        instructions += self._review_hedges()
+        if self._policy.expects_quorum and self._scheduled_version != self._registry.version:
+            self._policy.record_plan(self.outstanding.values())
+        instructions += self._hedge_overdue_tasks(busy_workers) + self._review_hedges()
         if any(retry_at <= now for retry_at in self._exclusions.values()):
             self._exclusions = {key: at for key, at in self._exclusions.items() if at > now}
             self._scheduled_version = None
@@ -265,37 +250,59 @@ class ExchangeRun:
         return None
 
     def _start_hedges(self) -> list[Send]:
-        """Repeat on their other holders the tasks for which the policy requests that."""
+        """Repeat the tasks of suspects on their other holders, if the policy requests that."""
         instructions: list[Send] = []
-        for entry in list(filter(self._policy.needs_hedge, self.outstanding.values())):
-            if self._policy.transfer_budget <= 0 or self._budget.block_count <= 0:
-                break
-            if not entry.is_duplicated and (candidates := self._list_hedge_candidates(entry)):
-                self._policy.transfer_budget -= entry.part.row_count
-                tasks = self._divide_rows(candidates)
-                entry.hedges = self._assignments[-len(tasks) :]
-                for hedge in entry.hedges:
-                    hedge.original = entry
-                self._hedged.append(entry)
-                instructions += tasks
+        suspects = self._registry.list_suspects()
+        for entry in (
+            [x for x in self.outstanding.values() if x.worker in suspects] if suspects else ()
+        ):
+            entry.was_suspect = True
+            if not entry.is_duplicated and self._policy.needs_hedge(entry):
+                instructions += self._hedge_task(entry, None)
         return instructions
 
-    def _list_hedge_candidates(self, entry: Assignment) -> list[Candidate]:
-        """Return none unless every range has a responsive holder, or the task would be needed."""
+    def _hedge_overdue_tasks(self, busy_workers: Set[str]) -> list[Send]:
+        """The hedges that a suspect has already are then no longer withdrawn when it answers."""
+        instructions: list[Send] = []
+        tasks = list(self.outstanding.values())
+        for entry, holders, seconds in self._policy.find_overdue_tasks(tasks, busy_workers):
+            entry.nominal_hedge_seconds = seconds
+            if not entry.hedges:
+                instructions += self._hedge_task(entry, holders)
+            if not entry.hedges:
+                entry.nominal_hedge_seconds = entry.holder_sets = None
+        return instructions
+
+    def _hedge_task(self, entry: Assignment, preferred: Set[str] | None) -> list[Send]:
+        """Start none unless every range has a responsive holder, or the task would be needed."""
+        if self._budget.block_count <= 0 or not self._policy.has_budget(
+            entry, len(self.outstanding)
+        ):
+            return []
         candidates: list[Candidate] = []
+        unusable = self._registry.list_suspects() | {entry.worker}
         for rows, holders in self._locations.find_holders(entry.part.iterate_ranges(0)):
             self._budget.reserve_blocks(1)
-            names = [x for x in holders if x != entry.worker and not self._is_excluded(x, rows)]
-            if not (names := [name for name in names if not self._registry.is_suspect(name)]):
+            ready = [x for x in holders if self._is_ready(x) and not self._is_excluded(x, rows)]
+            names = [x for x in ready if x not in unusable]
+            if preferred:
+                names = [x for x in names if x in preferred] or names
+            if not (names := names or ([] if self._is_ready(entry.worker) else ready)):
                 return []
             candidates.append((rows, names))
-        return candidates
+        self._policy.hedged_row_count += entry.part.row_count
+        tasks = self._divide_rows(candidates)
+        entry.hedges = self._assignments[-len(tasks) :]
+        for hedge in entry.hedges:
+            hedge.original = entry
+        self._hedged.append(entry)
+        return tasks
 
     def _review_hedges(self) -> list[Send]:
         """Promote the hedges of a task that is given up, and withdraw needless or broken ones."""
         withdrawn: list[Assignment] = []
         for entry in list(self._hedged):
-            is_running = entry.task.index in self.outstanding and self._is_ready(entry.worker)
+            is_running = entry.task.index in self.outstanding and self._is_reachable(entry.worker)
             if not is_running and entry.task.index not in self.accepted:
                 self._promote_hedges(entry)
             elif not (
@@ -327,63 +334,8 @@ class ExchangeRun:
 
     def _remove_hedges(self, entry: Assignment) -> list[Assignment]:
         self._hedged.remove(entry)
-        hedges, entry.hedges = entry.hedges, []
+        hedges, entry.hedges, entry.nominal_hedge_seconds = entry.hedges, [], None
         return hedges
-
-    def _start_offers(self, busy_workers: Set[str]) -> list[Send]:
-        instructions: list[Send] = []
-        tasks = list(self.outstanding.values()) if self.accepted else []
-        for entry, holder, ranges in choose_offers(
-            tasks, busy_workers, self._registry, self._locations
-        ):
-            if self._policy.transfer_budget <= 0:
-                break
-            self._policy.transfer_budget -= count_rows(ranges)
-            instructions.append(self._create_task(holder, borrow_ranges(ranges)))
-            (offer := self._assignments[-1]).original = entry
-            entry.offers.append(offer)
-            self._offers.append(offer)
-        return instructions
-
-    def _review_offers(self) -> list[Send]:
-        """Request the ranges of each answered offer, and withdraw the offers to ended tasks."""
-        instructions, withdrawn = list[Send](), list[Assignment]()
-        for offer in self._offers:
-            entry = cast(Assignment, offer.original)
-            if entry.task.index not in self.outstanding:
-                withdrawn.append(offer)
-            elif offer.reply and not offer.is_release_requested:
-                offer.is_release_requested = True
-                request = ReleaseRequest(self.coverage.token, entry.task.index, tuple(offer.part))
-                instructions.append(Send(entry.worker, request))
-        for offer in withdrawn:
-            self._remove_offer(offer)
-        return instructions + self._withdraw_tasks(withdrawn)
-
-    def _remove_offer(self, offer: Assignment) -> None:
-        self._offers.remove(offer)
-        cast(Assignment, offer.original).offers.remove(offer)
-
-    def _apply_release(self, entry: Assignment, ranges: Iterable[RowRange]) -> None:
-        """Take `ranges` out of the task's part, and count the offers that have them."""
-        released = set(ranges).intersection(entry.part)
-        if not 0 < len(released) < len(entry.part):
-            return
-        offers = [
-            offer for offer in entry.offers if offer.reply and released.issuperset(offer.part)
-        ]
-        rest = borrow_ranges(sorted(released.difference(*(offer.part for offer in offers))))
-        kept = [rows for rows in entry.part if rows not in released]
-        borrowed_ids = set(entry.part.borrowed_block_ids).intersection(rows[0] for rows in kept)
-        part = create_part(kept, sorted(borrowed_ids))
-        self.coverage.divide_part(entry.part, [part, rest, *(offer.part for offer in offers)])
-        entry.part = part
-        for offer in offers:
-            self._remove_offer(offer)
-            offer.original = None
-            self._accept_reply(offer, cast(Contribution, offer.reply))
-        if rest:
-            self._scheduled_version = None
 
     def _is_assigned(self, worker: str, message: Contribution | TaskFailure) -> bool:
         is_known = 0 <= message.index < len(self._assignments)
@@ -413,7 +365,8 @@ class ExchangeRun:
             if entry.original:
                 continue
             was_superseded = entry.state is TaskState.SUPERSEDED
-            if entry.worker not in ready and (was_superseded or self._reserve_part(entry.part)):
+            is_absent = not self._is_reachable(entry.worker)
+            if is_absent and (was_superseded or self._reserve_part(entry.part)):
                 entry.state, self._has_overlaps = TaskState.SUPERSEDED, True
                 continue
             if was_superseded:

@@ -266,7 +266,7 @@ class JobRun:
 
     def _is_plan_valid(self, exchange: ExchangeRun) -> bool:
         """A brief absence changes no plan, so the worker has its rows again once it is back."""
-        if not self._plan or self._plan.unassigned_rows or exchange.has_relieved_workers:
+        if not self._plan or self._plan.unassigned_rows or exchange.failure_messages:
             return False
         return self._registry.list_owning_workers().issuperset(x for x, _ in self._plan.parts)
 

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -36,7 +36,6 @@ from fewround.protocol.messages import (
     Contribution,
     Heartbeat,
     HeartbeatRequest,
-    Release,
     ScanReply,
     TaskFailure,
     TaskRequest,
@@ -85,7 +84,7 @@ class Core:
                 self._prepare_plans()
                 for scan in self._scans.values():
                     instructions += scan.check_timeouts()
-                busy_workers = set(self.count_tasks())
+                busy_workers = self._check_replies()
                 for run, _ in self._admission.iterate_jobs():
                     instructions += run.check_timeouts(seconds, busy_workers)
                 probe = HeartbeatRequest(self.registry.now)
@@ -169,6 +168,19 @@ class Core:
         exchanges = [run.exchange for run in self.jobs.values() if run.exchange]
         return Counter(task.worker for each in exchanges for task in each.outstanding.values())
 
+    def _check_replies(self) -> Set[str]:
+        """Return the workers that owe a reply, and have the quiet ones probed."""
+        exchanges = [run.exchange for run in self.jobs.values() if run.exchange]
+        exchanges.sort(key=lambda exchange: exchange.started_at, reverse=True)
+        earliest = {  # by worker; a later item replaces an earlier one
+            task.worker: task.assigned_at
+            for exchange in exchanges
+            for task in reversed(exchange.outstanding.values())
+        }
+        for worker, assigned_at in earliest.items():
+            self.registry.check_reply(worker, assigned_at)
+        return earliest.keys()
+
     def _handle_message(self, event: MessageReceived) -> list[Instruction]:
         worker, message = event.worker, event.message
         self.registry.record_message(worker)
@@ -181,9 +193,6 @@ class Core:
             case TaskRequest(token) if token.job_id in self.jobs:
                 exchange = self.jobs[token.job_id].exchange
                 return [*exchange.repeat_task(worker, message)] if exchange else []
-            case Release(token) if token.job_id in self.jobs:
-                if exchange := self.jobs[token.job_id].exchange:
-                    exchange.record_release(worker, message)
             case ScanReply() if message.dataset in self._locations:
                 locations = self._locations[message.dataset]
                 self.registry.version += locations.record_scan(worker, message)

@@ -10,7 +10,7 @@ import numpy as np
 
 from fewround.coordinator.core.block_index import Indices, Records, create_records, unpack_records
 from fewround.protocol.messages import RowRange, count_rows
-from fewround.protocol.packing import PackedRanges, RangeKeys, find_keys, hash_range, hash_ranges
+from fewround.protocol.packing import PackedRanges, RangeKeys, find_keys, hash_range
 
 _BATCH_SIZE = 64  # ranges that `iterate_ranges` decodes at once
 
@@ -53,24 +53,9 @@ class Part(Sequence[RowRange]):
         """The sum of `hash_range` over the ranges, modulo 2**64."""
         return int(self.keys.sum())
 
-    @cached_property
-    def largest_row_count(self) -> int:
-        records = self.get_records()
-        return int((records["stop"] - records["start"]).max(initial=0))
-
     def get_records(self, selection: Any = slice(None)) -> Records:
         records: Records = self._records.take(self.indices[selection])
         return records
-
-    def apply_changes(self, removed: Collection[RowRange], added: Collection[RowRange]) -> "Part":
-        """Return another part. This one must have each of `removed`, and none of `added`."""
-        positions, is_found = find_keys(hash_ranges(removed), self.keys)
-        if not is_found.all():
-            raise AssertionError(f"the part lacks the range {list(removed)[is_found.argmin()]}")
-        records = added.get_records() if isinstance(added, Part) else create_records(added)
-        part = Part.__new__(Part)
-        part._set_records(np.concatenate((np.delete(self.get_records(), positions), records)))
-        return part
 
     def has_range(self, rows: RowRange) -> bool:
         keys, key = self.keys.data, hash_range(rows)
@@ -134,11 +119,7 @@ def create_parts(ranges: Mapping[_Key, Sequence[RowRange]]) -> list[tuple[_Key, 
     ]
 
 
-def create_part(ranges: Iterable[RowRange], borrowed_block_ids: Iterable[str]) -> Part:
-    part = Part(ranges)
-    part.borrowed_block_ids = tuple(borrowed_block_ids)
-    return part
-
-
 def borrow_ranges(ranges: Collection[RowRange]) -> Part:
-    return create_part(ranges, (block_id for block_id, _, _ in ranges))
+    part = Part(ranges)
+    part.borrowed_block_ids = tuple(block_id for block_id, _, _ in ranges)
+    return part

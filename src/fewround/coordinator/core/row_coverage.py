@@ -90,11 +90,6 @@ class RowCoverage:
             self._rows.add(self._parts.pop(key))
         return self._rows
 
-    def divide_part(self, part: Sequence[RowRange], pieces: Iterable[Sequence[RowRange]]) -> None:
-        """Replace `part`, if it is one, by `pieces`, which must tile it."""
-        if self.has_part(part):
-            self.replace_parts([part], pieces)
-
     def replace_parts(
         self, parts: Iterable[Sequence[RowRange]], pieces: Iterable[Sequence[RowRange]]
     ) -> None:

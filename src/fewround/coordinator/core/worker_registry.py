@@ -5,6 +5,7 @@ import math
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
+from fewround.coordinator.core.hedge_costs import HedgeCosts
 from fewround.coordinator.core.slow_workers import SlowWorkers
 from fewround.coordinator.core.speeds import SpeedEstimates
 from fewround.protocol.messages import IDLE_HEARTBEAT_SECONDS, Heartbeat
@@ -19,6 +20,7 @@ _MAXIMUM_LONG_PROBE_COUNT = 72
 _MINIMUM_TIMEOUT_SECONDS = 0.04
 _MAXIMUM_TIMEOUT_SECONDS = 1.0
 _LATE_SLACK_SECONDS = 0.22  # a suspect is late after twice the timeout, plus this
+_LOST_SECONDS = 1.0  # many workers that are late for this long are cut off, rather than overloaded
 LATE_SECONDS = 0.45  # for an optional reply, on a link of any delay
 SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
 BRIEF_SILENCE_SECONDS = 15.0  # a commit waits this long for the scan of a worker that it needs
@@ -28,7 +30,7 @@ _MAXIMUM_WARMING_SHARE = 0.125  # the replicas' caches have no room for the rows
 
 class Liveness(Enum):
     READY = auto()
-    LATE = auto()  # it has not answered a probe for long: other holders get its rows
+    LATE = auto()  # it has not answered a probe for long: its tasks are hedged from the start
     SILENT = auto()  # treated as absent, although its connection is open
 
 
@@ -67,7 +69,6 @@ class _Worker:
     link: _Link = field(default_factory=_Link)
     probed_at: float = 0.0
     unanswered_since: float = math.inf  # the first probe after its last message
-    is_suspect: bool = False
     liveness: Liveness = Liveness.READY
     is_warming_up: bool = False
 
@@ -84,7 +85,9 @@ class WorkerRegistry:
         self.upload_times: dict[str, float] = {}  # by worker, when part of a message last arrived
         self.draining_workers: frozenset[str] = frozenset()
         self.slow_workers = SlowWorkers()
+        self.hedge_costs = HedgeCosts()
         self._workers: dict[str, _Worker] = {}
+        self._unresponsive: set[str] = set()  # of `_workers`
         self._last_message_times: dict[str, float] = {}  # of the workers that have disconnected
         self._reply_times: dict[str, float] = {}  # by worker, of its last answer to a task
         self._first_connected_at: float | None = None
@@ -93,6 +96,7 @@ class WorkerRegistry:
     def add_worker(self, name: str, cache_row_count: int | None = None) -> None:
         self.row_limits[name] = _OWN_CACHE_SHARE * (cache_row_count or math.inf)
         self._workers[name] = _Worker(self.now, self.now)
+        self._unresponsive.discard(name)
         if self._first_connected_at is None:
             self._first_connected_at = self.now
         self.version += 1
@@ -100,6 +104,7 @@ class WorkerRegistry:
     def remove_worker(self, name: str) -> None:
         self._last_message_times[name] = self._workers.pop(name).last_message_time
         self._due_probes.pop(name, None)
+        self._unresponsive.discard(name)
         self.slow_workers.remove_worker(name)
         self.version += 1
 
@@ -125,8 +130,24 @@ class WorkerRegistry:
 
     def is_unresponsive(self, name: str) -> bool:
         """Return whether the worker is not ready, or has let its link's timeout pass."""
-        worker = self._workers.get(name)
-        return worker is None or worker.is_suspect
+        return name in self._unresponsive or name not in self._workers
+
+    def is_lost(self, name: str) -> bool:
+        """Return whether a connected worker has ignored a probe for `_LOST_SECONDS`."""
+        return self.now - self._workers[name].unanswered_since > _LOST_SECONDS
+
+    def list_suspects(self) -> set[str]:
+        """Return the connected workers for which `is_suspect` is True."""
+        return self._unresponsive | self.slow_workers.list_workers()
+
+    def list_late_workers(self) -> list[str]:
+        """Return the late workers that would otherwise be plannable."""
+        return [
+            name
+            for name in self._unresponsive - self.draining_workers
+            if (worker := self._workers[name]).liveness is Liveness.LATE
+            if not worker.is_warming_up
+        ]
 
     def is_recently_heard(self, name: str) -> bool:
         """For a worker that has never connected, count from the first connection of any worker."""
@@ -163,6 +184,7 @@ class WorkerRegistry:
         Replicas borrow the rows of those in separate tasks, so that their own tasks do not change.
         """
         plannable = set(self.list_plannable_workers())
+        plannable.update(name for name in self.list_late_workers() if not self.is_lost(name))
         others = self.list_known_workers() - plannable - self.draining_workers
         expected = set(filter(self.is_recently_heard, others))
         is_few = len(expected) <= _MAXIMUM_WARMING_SHARE * (len(plannable) + len(expected))
@@ -186,6 +208,7 @@ class WorkerRegistry:
     def record_message(self, name: str) -> None:
         worker = self._workers[name]
         worker.last_message_time, worker.unanswered_since = self.now, math.inf
+        self._unresponsive.discard(name)
         self._set_liveness(worker, Liveness.READY)
 
     def advance_clock(self, seconds: float) -> None:
@@ -193,12 +216,14 @@ class WorkerRegistry:
         for name, worker in self._workers.items():
             if self.now - worker.last_message_time > SILENT_SECONDS:
                 self._set_liveness(worker, Liveness.SILENT)
+                self._unresponsive.add(name)
             elif (silence := self.now - worker.unanswered_since) > 0:
                 timeout = worker.link.timeout
                 if silence > _LATE_SLACK_SECONDS + 2 * timeout:
                     self._set_liveness(worker, Liveness.LATE)
                 # The reply may have arrived in this tick, behind other work of the coordinator.
-                worker.is_suspect |= silence - seconds > timeout
+                if silence - seconds > timeout or worker.liveness is Liveness.LATE:
+                    self._unresponsive.add(name)
                 self.check_reply(name, 0.0)
 
     def check_reply(self, name: str, requested_at: float) -> None:
@@ -221,7 +246,6 @@ class WorkerRegistry:
         return names
 
     def _set_liveness(self, worker: _Worker, liveness: Liveness) -> None:
-        worker.is_suspect = liveness is not Liveness.READY
         if worker.liveness is not liveness:
             worker.liveness, worker.ready_since = liveness, self.now
             self.version += 1

@@ -103,8 +103,8 @@ def test_restored_parts_equal_the_encoded_ones(seed):
             moved = generator.sample(list(first.ranges), 2)
             contributions = [
                 *others,
-                replace(first, ranges=first.ranges.apply_changes(moved, ())),
-                replace(second, ranges=second.ranges.apply_changes((), moved)),
+                replace(first, ranges=Part(set(first.ranges).difference(moved))),
+                replace(second, ranges=Part([*second.ranges, *moved])),
             ]
         log += filter(None, [encoder.encode_parts(contributions)])
         restored = restore_parts(log, SNAPSHOT)
