@@ -54,8 +54,9 @@ def report_ambiguities(ambiguities: Ambiguities) -> list[Obstacle]:
     if not parts:
         return []
     message = " ".join(part.message for part in parts) + (
-        " The disks do not show what is intended, so state it: repeat this command with "
-        "`--dry-run --output FILE`, review FILE, and commit it with `--delivery FILE`."
+        " The disks do not show what is intended, so state it: run `fewround dataset commit` with "
+        "this commit's options and `--dry-run --output FILE`, review FILE, and commit it with "
+        "`--delivery FILE`."
     )
     paths = sorted({path for part in parts for path in part.paths})
     workers = sorted({worker for part in parts for worker in part.workers})
