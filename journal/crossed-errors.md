@@ -62,6 +62,12 @@ Deviations of 2 had another cause. The first search ran on a quadratic model tha
 chose a strength of 0.002, and the correction of the step for each level then ascended. The search now stays where the step changes no row's log information by more than 10,
 and an ascending correction is dropped.
 
+## Constraints
+
+An independent tester (a model) found correct `mrf()` fits that the recomputation put 6 standard errors off, and others that were refused after 500
+iterations. With islands, the zero sum of a graph has a multiplier, so the score keeps a component of order 1 that no solution depends on. Once the rest
+was below 10⁻⁸, the rounding error of that component made conjugate gradients diverge. Both solvers now remove it from every residual.
+
 ## Open
 
 Exposures that are log-normal with a deviation of 2.5, on 6,000 rows and 1,200 × 1,200 levels, need about 38 iterations for each solution. That is 2,200 exchanges and 9 s

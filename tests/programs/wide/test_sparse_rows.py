@@ -132,3 +132,15 @@ def test_information_without_a_solution_is_refused(monkeypatch):
     monkeypatch.setattr(exact_curvature, "_ITERATION_LIMIT", 2)
     with pytest.raises(RefusalError, match="hardly separate the effects"):
         fewround.fit(CASES["two rows"](), f"margin ~ {TERMS}", family="gaussian")
+
+
+@pytest.mark.parametrize("family", ["poisson", "gaussian", "tweedie"])
+@pytest.mark.parametrize("other", ["", " + C(policy, credibility=auto)"])
+def test_solutions_converge_although_islands_give_the_constraint_a_multiplier(other, family):
+    rows, (response, options) = create_sparse_rows(12_000, (150, 9), (0.5, 0.1)), FAMILIES[family]
+    rows = rows.assign(label=np.char.mod("P%05d", rows.postcode), policy=rows.index % 700)
+    terms = f"age + mrf(label, graph=grid) + C(label, credibility=auto, within=district){other}"
+    pairs = list_grid_pairs(12) + [(f"P{index:05d}",) * 2 for index in range(144, 150)]
+    fit = fewround.fit(rows, f"{response} ~ {terms}", graphs={"grid": pairs}, **options)
+    check_against_pooled_fit(fit, rows)
+    assert verify_on_frame(fit, rows) == []

@@ -56,6 +56,7 @@ class ExactCurvature:
 
     def solve(self, matrix: FloatArray, tolerance: float) -> Steps[FloatArray]:
         """Return the solutions. `tolerance` limits the residuals' norms, relative to `matrix`."""
+        matrix = self.objective.structure.center_graphs(matrix)
         limits = tolerance**2 * np.abs(sum_products(matrix, self.completion.solve(matrix)))
         solutions = np.zeros(matrix.shape)
         self.one_way.parts[1 - self.index].add_solution(matrix, self._dense_count, solutions)
@@ -73,8 +74,10 @@ class ExactCurvature:
     ) -> Steps[FloatArray]:
         """`solutions` must solve all rows but those of the smaller block, which has `residuals`."""
         directions, previous = np.zeros(residuals.shape), np.zeros(residuals.shape[1])
-        gain = 0.0
+        gain, constraints = 0.0, self.objective.structure.blocks[self.index].constraints
         for _ in range(_ITERATION_LIMIT):
+            # As in `center_graphs`: each constraint is an indicator of its own parameters.
+            residuals = residuals - constraints / constraints.sum(0) @ (constraints.T @ residuals)
             solved = self.solve_completion(residuals)
             squares = np.abs(sum_products(residuals, solved[self.parameters]))
             if is_converged(solved, squares, gain):

@@ -197,7 +197,8 @@ def _solve_step(
     total = np.zeros(len(estimate))
     if np.abs(step).max() > 1e-12:  # only an edited file breaks a constraint
         total, _ = yield from _multiply_rows(objective, estimate, step)
-    residual = gradient - total - objective.multiply_penalty(estimate + step)
+    center_graphs = objective.structure.center_graphs
+    residual = center_graphs(gradient - total - objective.multiply_penalty(estimate + step))
     direction = curvature.solve(residual)
     square = initial = float(residual @ direction)
     for _ in range(_PRODUCT_LIMIT):
@@ -207,7 +208,7 @@ def _solve_step(
         penalized = product + objective.multiply_penalty(direction)
         length = square / float(direction @ penalized)
         step, total = step + length * direction, total + length * product
-        residual = residual - length * penalized
+        residual = center_graphs(residual - length * penalized)
         solved, previous = curvature.solve(residual), square
         square = float(residual @ solved)
         direction = solved + square / previous * direction

@@ -102,12 +102,16 @@ class WideStructure:
         return tuple(block.mapping @ estimate[block.parameters] for block in self.blocks)
 
     def center_graphs(self, estimate: FloatArray) -> FloatArray:
-        """Return the nearest estimate that meets the constraints."""
+        """Return the nearest estimate that meets the constraints, or that of each column.
+
+        For a score, this removes the constraints' multipliers, which no solution depends on. Their
+        rounding errors would make conjugate gradients diverge once the rest is far smaller.
+        """
         estimate = estimate.copy()
         for item in self.terms:
             if item.prior and (indices := item.prior.centered) is not None:
                 values = estimate[item.parameters]
-                values[indices] -= values[indices].mean()
+                values[indices] -= values[indices].mean(axis=0)
         return estimate
 
     def list_reference_changes(self) -> Iterator[tuple[int, FloatArray]]:
