@@ -94,36 +94,32 @@ negative scores. The last row removes the prior of one coefficient, and reproduc
 
 The straight line is better by 6.0 under the documented penalty, so the search is unchanged.
 
-## Open
+## Outliers
 
-The same tester found two refusals of `te` with one outlier. Both name `clip()`. Both have `xfail` tests, and so has a
-curve with a claim-free outlier.
+The same tester found refusals of smooth terms whose number has one outlier, which becomes an outer knot. mgcv returns a fit for each of the
+three cases that remained. They had four causes.
 
-- `te(z, x)` with one x at 1,000 among values from 0 to 1 was refused as collinear, at a condition number of 1.6e13. Its
-  margins are centred over the knots, one of which is the outlier, so the straight column is nearly constant on the other
-  rows. Centring every column over the rows would make the penalty non-diagonal. But the refusal named only the
-  unpenalized columns, whose span no shift changes, so these alone are now zero at the median knot. An outlier at 10⁵
-  is still refused.
-- With a mileage of 99,999,999 in a row without claims, 1 of 6 seeds has no certificate after 200 rounds. The log
-  strength of mileage is stationary at −1.1 until the outlier's predictor has nearly converged. It then falls to −32.6,
-  with 20.7 degrees of freedom instead of 6.8, where the bound on a step's change of a predictor stays near 10⁶. The
-  likely cause is that the outlier's information vanishes with its mean, so that a round's quadratic model no longer
-  describes the directions that only this row determines. We did not test that, nor find the true maximum.
+| Cause | Change |
+|---|---|
+| The margins of `te` are centred over the knots, so an outlier's straight column is nearly constant on the other rows | The unpenalized columns, whose span no shift changes, are zero at the median knot |
+| The product of two straight columns is nearly a multiple of the outlier's one | One more pass, only with an outlier, makes the other column zero at the outlier's row |
+| In `s`, the straight column is collinear with the intercept once a claim-free outlier has lost its weight | It has a working centre, like any number |
+| The Laplace term is linear in the estimate. A claim-free outlier can move its predictor by thousands, so the term was unbounded, and drove a log strength from −1 to −32 | Rows whose predictor has a variance above 100 are left out of that term. The fit takes 4 rounds, and had failed after 200 |
 
-With 4,000 rows from 0 to 1 and one outlier, these are the refusals among 6 seeds. The first number is for an outlier with a claim, and the
+The recomputation also divided 0 by 0 where such a row's mean underflows.
+
+With 4,000 rows from 0 to 1 and one outlier, these are the refusals among 4 seeds. The first number is for an outlier with a claim, and the
 second for one without.
 
-| Outlier | 10³ | 10⁴ | 10⁵ | 10⁷ | 10⁹ |
-|---|---|---|---|---|---|
-| `te(age, value)` | 0; 0 | 3; 1 | 3; 1 | 6; 3 | 6; 5 |
-| `s(age) + s(value) + ti(age, value)` | 0; 1 | 0; 1 | 1; 2 | 6; 4 | 6; 6 |
-| `s(value)` | 0; 0 | 0; 1 | 0; 1 | 0; 3 | 0; 4 |
-| `age * value`, without a smooth term | 0; 0 | 0; 0 | 0; 0 | 6; 6 | 6; 6 |
+| Outlier | 10³ | 10⁴ | 10⁵ | 10⁶ | 10⁷ | 10⁹ |
+|---|---|---|---|---|---|---|
+| `s(value)` | 0; 0 | 0; 0 | 0; 0 | 0; 1 | 0; 1 | 0; 1 |
+| `te(age, value)` | 0; 0 | 0; 0 | 0; 0 | 1; 3 | 4; 4 | 4; 4 |
+| The same without the further pass | 0; 0 | 4; 0 | 4; 0 | | 4; 4 | 4; 4 |
+| `s(age) + s(value) + ti(age, value)` | 0; 0 | 1; 0 | 4; 4 | 4; 4 | 4; 4 | 4; 4 |
 
-So from 10⁷ on, the limit is that of any product. Below it, the surface at the outlier's value and another age is determined
-only by the roughness of the smoothest curve, and the columns cancel in that direction. Neither option was built:
+The plain product `age * value` is also refused from 10⁷ on. The columns of `ti` cannot be shifted, since that would add main effects.
 
-- Centring the product of the straight columns at the outlier's age should remove that cancellation. It needs a pass and a stored shift, and
-  does nothing for an outlier without claims, which is the usual one.
-- An outer knot short of the outlier would make the fit insensitive to it. That is no longer mgcv's basis, and it guesses
-  what `clip()` lets the user state.
+One of the three cases stays refused: a claim-free outlier at 10⁸ in `s`. Its predictor is −4.9·10⁸ at the maximum, where the condition number is 2·10¹² and rounding
+moves it by hundreds in each round. mgcv stops at a predictor of −91. Every such failure is now one refusal, which names the outlier and a `clip()`.
+An outer knot short of the outlier, or a compressed axis, would avoid it. Both change the model, and guess what `clip()` lets the user state.

@@ -15,6 +15,7 @@ from fewround.model.families.families import get_family
 from fewround.model.formula.term_algebra import expand_formula
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.binding.binding import BoundDesign, bind_design
+from fewround.programs.binding.smooth_outliers import explain_outlier_refusals
 from fewround.programs.inference.coefficients import (
     apply_penalty_to_result,
     check_coefficient_precision,
@@ -126,6 +127,13 @@ def fit_design(
     settings: Settings | None = None,
 ) -> Steps[FitResult]:
     """Run all that follows the binding. A refit shares it, and so has every model option."""
+    with explain_outlier_refusals(bound.design):
+        return (yield from _fit_terms(bound, options, start, settings))
+
+
+def _fit_terms(
+    bound: BoundDesign, options: FitOptions, start: SavedFit | None, settings: Settings | None
+) -> Steps[FitResult]:
     specification, is_wide = bound.design.specification, has_wide_terms(bound.design)
     design = split_design(bound.design).dense if is_wide else bound.design  # that of the pilot
     settings = adapt_settings(settings or Settings(), design, options.order)

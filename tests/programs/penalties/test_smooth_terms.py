@@ -215,12 +215,38 @@ def test_number_with_one_dominant_value_needs_bounds():
     assert fewround.fit(rows, "claims ~ s(amount, lower_bound=1)").edf < 5
 
 
-@pytest.mark.parametrize("outlier", [1e5, 1e9])
-def test_surface_of_a_number_with_a_distant_outlier_needs_a_cap(outlier):
-    rows = ROWS[:4000].assign(value=np.r_[outlier, ROWS.value[1:4000]])
-    with pytest.raises(RefusalError, match=re.escape("clip()")):
-        fewround.fit(rows, "claims ~ te(age, value)")
-    assert fewround.fit(rows, "claims ~ te(age, clip(value, 0, 5))").verify() == []
+def create_outlier_rows(outlier, claim_count):
+    generator = np.random.default_rng(1)
+    value = generator.uniform(size=4000)
+    claims = generator.poisson(np.exp(0.6 * np.sin(6 * value) - 1))
+    rows = pd.DataFrame({"value": value, "claims": claims, "age": generator.uniform(size=4000)})
+    rows.loc[0, ["value", "claims"]] = outlier, claim_count
+    return rows
+
+
+@pytest.mark.parametrize(
+    ("term", "outlier", "claim_count"),
+    [
+        ("te(age, value)", 1e9, 1),
+        ("s(age) + s(value) + ti(age, value)", -1e7, 0),
+        ("s(age) + s(value) + ti(age, value)", 1e7, 1),
+        ("s(value)", 1e8, 0),
+    ],
+)
+def test_refusal_of_an_extreme_outlier_names_a_cap_that_works(term, outlier, claim_count):
+    rows = create_outlier_rows(outlier, claim_count)
+    with pytest.raises(RefusalError, match=re.escape(f"value reaches {outlier:g}")) as refusal:
+        fewround.fit(rows, f"claims ~ {term}")
+    assert refusal.value.reason.code == "ill_conditioned"
+    capped = re.search(r"clip\(.*\)", refusal.value.reason.message)[0]
+    fit = fewround.fit(rows, f"claims ~ {term.replace('value', capped)}")
+    assert verify_on_frame(fit, rows) == []
+
+
+def test_outlier_does_not_hide_the_aliasing_of_other_terms():
+    rows = ROWS[:4000].assign(value=np.r_[1e4, ROWS.value[1:4000]], months=12 * ROWS.age)
+    with pytest.raises(RefusalError, match="linear combinations of each other: age, months"):
+        fewround.fit(rows, "claims ~ age + months + s(value)")
 
 
 def test_surface_of_a_number_with_one_outlier_fits():
@@ -231,22 +257,18 @@ def test_surface_of_a_number_with_one_outlier_fits():
     assert verify_on_frame(fewround.fit(rows, "claims ~ te(age, value)"), rows) == []
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the columns cancel at the outlier")
 def test_surface_of_a_number_with_a_distant_outlier_fits():
     rows = ROWS[:4000].assign(value=np.r_[1e5, ROWS.value[1:4000]])
-    assert verify_on_frame(fewround.fit(rows, "claims ~ te(age, value)"), rows) == []
+    fit = fewround.fit(rows, "claims ~ te(age, value)")
+    assert verify_on_frame(fit, rows) == []
+    assert fit.deviance == pytest.approx(4693.107, abs=0.1)  # of mgcv's gam
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the outlier's information vanishes")
 def test_curve_with_a_claim_free_outlier_fits():
-    generator = np.random.default_rng(1)
-    value = generator.uniform(size=4000)
-    claims = generator.poisson(np.exp(0.6 * np.sin(6 * value) - 1))
-    rows = pd.DataFrame({"value": np.r_[1e8, value[1:]], "claims": np.r_[0, claims[1:]]})
+    rows = create_outlier_rows(1e5, 0)
     assert verify_on_frame(fewround.fit(rows, "claims ~ s(value)"), rows) == []
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="a strength falls toward 0")
 def test_surface_with_a_claim_free_outlier_converges():
     generator, count = np.random.default_rng(3), 20_000
     age, mileage = generator.integers(18, 80, count), generator.gamma(4, 3000, count).round()

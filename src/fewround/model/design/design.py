@@ -177,6 +177,7 @@ class Spline(Struct, frozen=True, kw_only=True):
     knots: tuple[float, ...]  # ascending; the first and the last are the boundary knots
     columns: tuple[Expression, ...]  # in the order of their knots, unless they are centred
     roughness: tuple[float, ...] | None = None  # of each column of a smooth term's margin
+    line_root: float | None = None  # of the straight column in a surface; None is the median knot
 
 
 class Design(Struct, frozen=True, kw_only=True):

@@ -17,6 +17,7 @@ _LINKS = {
     "binomial": ("logit", "probit", "cloglog"),
     "gaussian": ("identity",),
 }
+_SATURATED_PREDICTOR = 300.0
 
 
 def check_family_is_supported(specification: ModelSpecification) -> None:
@@ -36,7 +37,10 @@ def evaluate_rows(
         return y - predictor, 1.0, 1.0, (y - predictor) ** 2, (y - predictor) ** 2
     if specification.link in ("probit", "cloglog"):
         return _evaluate_binomial_link(specification.link, y, predictor)
+    # A mean that underflows at a response of 0 would give 0 / 0.
+    predictor = np.where(y == 0, np.maximum(predictor, -_SATURATED_PREDICTOR), predictor)
     if specification.family == "binomial":
+        predictor = np.where(y == 1, np.minimum(predictor, _SATURATED_PREDICTOR), predictor)
         mean, complement = 1 / (1 + np.exp(-predictor)), 1 / (1 + np.exp(predictor))
         variance = mean * complement
         deviance = 2 * (_weigh_log_ratio(y, mean) + _weigh_log_ratio(1 - y, complement))

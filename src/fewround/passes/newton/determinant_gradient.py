@@ -21,6 +21,8 @@ from fewround.protocol.aggregate import FloatArray
 
 _CHUNK_ROW_COUNT = 2**11
 _DIFFERENCE_STEP = 1e-4  # of the predictor
+# Of a row's predictor. Beyond it, as for a claim-free outlier, the linear term is unbounded below.
+_MAXIMUM_VARIANCE = 100.0
 
 
 @dataclass(slots=True)
@@ -102,6 +104,7 @@ def _sum_rows(
         products = matrix @ block
         products += indicators[rows] @ border
         variances[rows] += np.einsum("ij,ij->i", products, matrix)
+        variances[rows] *= variances[rows] < _MAXIMUM_VARIANCE
         gradient[dense_indices] += slopes[rows] * variances[rows] @ matrix
     return np.asarray(gradient + slopes * variances @ indicators)[:-1]
 

@@ -14,7 +14,15 @@ from fewround.columns.row_loops import narrow_short_decimals
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_product
 from fewround.expressions.splines import create_spline_expression, evaluate_spline, get_pieces
-from fewround.model.design.design import Design, Input, Smoothing, Spline, SplineOptions, Variable
+from fewround.model.design.design import (
+    Design,
+    Input,
+    Smoothing,
+    Spline,
+    SplineOptions,
+    Variable,
+    create_unscaled_variable,
+)
 from fewround.model.design.predictor_bounds import SMALL_SPLINE_MAXIMUM
 from fewround.model.design.selection import create_selection_roles
 from fewround.model.formula.parser import Component
@@ -32,6 +40,7 @@ from fewround.programs.binding.smooth_bases import (
     list_products,
     wrap_argument,
 )
+from fewround.programs.binding.smooth_outliers import find_outlier_caps
 from fewround.programs.binding.variables import create_orthogonal_polynomials, raise_to_power
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
@@ -71,6 +80,28 @@ def fit_bases(
     return design, bases
 
 
+def center_surface(component: Component, design: Design) -> Steps[Design]:
+    """If one margin of a `te` has an outlier, set the others' `line_root` to the outlier's values.
+
+    The product of the straight columns would otherwise be nearly a multiple of the outlier's one.
+    """
+    names = [margin.name for margin in component.list_margins()]
+    outlying = [name for name in names if find_outlier_caps(design.splines[name])]
+    if len(names) == 1 or len(outlying) != 1 or design.splines[names[0]].options.is_centered:
+        return design
+    line = _center_line(design.splines[outlying[0]])[0]
+    others = {name: design.splines[name] for name in names if name not in outlying}
+    factors = [(), *((spline.argument,) for spline in others.values())]
+    inputs = (Input(component.name, create_product([line, line, *item])) for item in factors)
+    sums = yield from _sum_powers(design, tuple(map(create_unscaled_variable, inputs)), 1)
+    roots = (sums[1:, 1] / sums[0, 1]).tolist()
+    centered = {
+        name: replace(spline, line_root=root)
+        for (name, spline), root in zip(others.items(), roots, strict=True)
+    }
+    return replace(design, splines=design.splines | centered)
+
+
 def create_smooth_basis(
     component: Component, design: Design, statistics: ColumnStatistics
 ) -> Basis:
@@ -88,7 +119,9 @@ def create_smooth_basis(
         name, product = f"{component.name}[{','.join(map(str, numbers))}]", create_product(factors)
         corners = list(map(math.prod, itertools.product(*ranges)))
         columns.append(Input(name, product))
-        summaries[product] = NumberSummary(min(corners), max(corners), mean=0.0, deviation=1.0)
+        is_outlying = len(margins) == 1 and not any(roughness) and find_outlier_caps(margins[0])
+        mean = _center_line(margins[0])[1] if is_outlying else 0.0  # a working centre
+        summaries[product] = NumberSummary(min(corners), max(corners), mean, deviation=1.0)
         if smooth.is_isotropic:
             roughness = (combine_roughness(margins, numbers, roughness),)
         smoothings.append(Smoothing(roughness, smooth.strengths))
@@ -96,16 +129,14 @@ def create_smooth_basis(
 
 
 def _center_line(margin: Spline) -> tuple[Expression, float]:
-    """Return the straight column of `margin` less its value at the median knot, and that value.
+    """Return the straight column of `margin` less its value at `line_root`, and that value.
 
     The column is centred over the knots, so an outlier makes it nearly constant on all other rows.
     The unpenalized columns of a surface span the same functions after the shift.
     """
     line = margin.columns[0]
-    shift, pieces = (
-        float(evaluate_spline(line, np.array(np.median(margin.knots)))),
-        get_pieces(line),
-    )
+    root = np.median(margin.knots) if margin.line_root is None else margin.line_root
+    shift, pieces = float(evaluate_spline(line, np.array(root))), get_pieces(line)
     pieces[:, 1] -= shift
     return create_spline_expression(line.arguments[0], pieces), shift
 

@@ -34,6 +34,7 @@ from fewround.passes.binding.levels import InputQuery, RowTotals
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.programs.binding.bases import (
     Basis,
+    center_surface,
     create_smooth_basis,
     fit_bases,
     list_spline_arguments,
@@ -210,6 +211,8 @@ def bind_operands(
     for basis in bases.values():
         statistics.numbers.update(basis.summaries)
     for component in (x for term in model.terms for x in term.components if x.smooth):
+        if frozen is None:
+            design = yield from center_surface(component, design)
         bases[component.name] = create_smooth_basis(component, design, statistics)
         statistics.numbers.update(bases[component.name].summaries)
     if frozen and follows_data:

@@ -40,12 +40,10 @@ def diagnose_design(design: Design) -> Steps[None]:
     decomposition = Decomposition(unpack_triangle(sums.gram))
     if decomposition.condition_bound >= ALIASING_CONDITION:
         names = _name_parameters(design, decomposition.find_dependent_columns(ALIASING_CONDITION))
-        has_smooth = any(term.smoothing for term in design.terms)
-        hint = " Cap an outlying value of a smooth term's number with clip()." * has_smooth
         raise RefusalError(
             "aliasing",
             f"These columns are constant or linear combinations of each other:"
-            f" {abbreviate_names(names)}. Remove one of the terms, or group their levels.{hint}",
+            f" {abbreviate_names(names)}. Remove one of the terms, or group their levels.",
             names,
         )
     _check_classes(design, class_counts, sums.class_counts)
