@@ -228,7 +228,7 @@ def create_outlier_rows(outlier, claim_count):
     ("term", "outlier", "claim_count"),
     [
         ("te(age, value)", 1e9, 1),
-        ("s(age) + s(value) + ti(age, value)", -1e7, 0),
+        ("s(age) + s(value) + ti(age, value)", -1e9, 1),
         ("s(age) + s(value) + ti(age, value)", 1e7, 1),
         ("s(value)", 1e8, 0),
     ],
