@@ -121,6 +121,7 @@ def format_under_replication(outcome: dict[str, Any]) -> list[str]:
     hint = f"`fewround dataset show {outcome['dataset']}` lists them"
     counts = {
         "Under-replicated blocks": outcome.get("under_replicated_count"),  # absent in 0.3.0
+        "Blocks without a copy on any worker that answers": outcome.get("missing_count"),
         "Blocks that would not survive the loss of a zone": outcome.get("single_zone_count"),
     }
     return [f"{title}: {count:,}; {hint}" for title, count in counts.items() if count]

@@ -153,6 +153,11 @@ def format_status(status: ClusterStatus) -> str:
             if block_count != 0
         ),
         *(
+            f"Blocks of {name} without a copy on any worker that answers: {block_count:,}"
+            for name, block_count in status.missing_counts.items()
+            if block_count
+        ),
+        *(
             f"Blocks of {name} that would not survive the loss of a zone: "
             + ("not yet counted" if block_count is None else f"{block_count:,}")
             for name, block_count in status.single_zone_counts.items()

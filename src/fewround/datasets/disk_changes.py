@@ -89,14 +89,20 @@ class DiskChanges:
 
     def count_under_replicated(self) -> int:
         """Count the snapshot's blocks with too few holders. Inactive files count as copies."""
-        degraded, replicas = self._keys["degraded"], self.replicas
-        keys: Iterable[str] = degraded
-        if len(replicas.inactive.whole) + len(replicas.inactive.pieces) < len(degraded):
-            keys = filter(
-                degraded.__contains__, {*replicas.inactive.whole, *replicas.inactive.pieces}
-            )
-        counts = map(replicas.blocks.count_replicas, keys)
-        return len(degraded) - sum(count >= replicas.dataset.replica_count for count in counts)
+        return self._count_blocks_below("degraded", self.replicas.dataset.replica_count)
+
+    def count_missing(self) -> int:
+        """Count those of `count_under_replicated` that have rows without any copy."""
+        return self._count_blocks_below("absent", 1)
+
+    def _count_blocks_below(self, kind: Kind, replica_count: int) -> int:
+        """Count the blocks of `kind` that have fewer than `replica_count` copies of any file."""
+        candidates, inactive = self._keys[kind], self.replicas.inactive
+        keys: Iterable[str] = candidates
+        if len(inactive.whole) + len(inactive.pieces) < len(candidates):
+            keys = filter(candidates.__contains__, {*inactive.whole, *inactive.pieces})
+        counts = map(self.replicas.blocks.count_replicas, keys)
+        return len(candidates) - sum(count >= replica_count for count in counts)
 
     def _continues(self, previous: "DiskChanges") -> bool:
         """Return whether `previous` has these settings, and a subset of `committed_ids`."""

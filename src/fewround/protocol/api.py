@@ -329,6 +329,8 @@ class ClusterStatus(Struct, frozen=True, kw_only=True):
     datasets: list[str]
     # By dataset with a snapshot, its blocks with too few copies or none. None: not yet counted.
     under_replicated_counts: dict[str, int | None] = {}
+    # The same for those without a copy, unless the dataset is in shared storage.
+    missing_counts: dict[str, int | None] = {}
     # The same for its blocks in fewer than two zones, if any of its members has a zone.
     single_zone_counts: dict[str, int | None] = {}
     key_versions: dict[str, int] = {}  # by dataset, the number of changes of its key

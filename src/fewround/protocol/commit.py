@@ -115,6 +115,7 @@ class CommitOutcome(Struct, frozen=True, kw_only=True, omit_defaults=True):
     repeated_share: float | None = None  # of the sampled rows by which it has chosen
     table_versions: dict[str, int] = {}  # by Delta table, the version that the snapshot has
     single_zone_count: int | None = None  # of blocks in fewer than two zones, if there are zones
+    missing_count: int | None = None  # of the under-replicated blocks without a copy, if any
 
 
 class SnapshotSummary(Struct, frozen=True, gc=False):

@@ -34,6 +34,7 @@ class DatasetHealth(Struct, frozen=True, kw_only=True):
     member_count: int
     absent_member_count: int  # the members that are late or missing
     under_replicated_count: int | None  # as in `ClusterStatus`
+    missing_count: int | None
     single_zone_count: int | None
     committed_at: float | None  # of the latest snapshot or delivery
     refused_at: float | None  # of the last refused commit, if no commit has followed it

@@ -203,6 +203,7 @@ def create_large_overview():
                 member_count=1000,
                 absent_member_count=100,
                 under_replicated_count=5000,
+                missing_count=3,
                 single_zone_count=5000,
                 committed_at=NOW - 3600,
                 refused_at=None,
@@ -227,7 +228,8 @@ def test_first_screen_of_a_large_cluster_names_the_problems(browser, portfolio, 
         expect(page.locator(".matrix tbody tr").first).to_contain_text("peril-49")
         expect(page.locator("#workers h3").nth(1)).to_have_text("rack-10 of 100 ready")
         expect(page.locator("#jobs")).to_contain_text("Waiting for 1 worker: w0997 12 s")
-        expect(page.locator("#datasets")).to_contain_text("5,000 blocks with fewer than 2 copies")
+        expect(page.locator("#datasets")).to_contain_text("4,997 blocks with fewer than 2 copies.")
+        expect(page.locator("#datasets")).to_contain_text("3 blocks with no copy")
         assert page.locator(".squares span").count() == 1000
         assert_fits_width(page)
         page.locator("[data-worker=w0500]").click()

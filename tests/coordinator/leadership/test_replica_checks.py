@@ -21,6 +21,7 @@ def create_leader(dataset, scan_dataset):
         replicas=ReplicaCache(),
         commit_locks=defaultdict(asyncio.Lock),
         under_replicated_counts={},
+        missing_counts={},
         single_zone_counts={},
         workers=SimpleNamespace(zones={}),
     )
@@ -35,6 +36,19 @@ def test_a_large_loss_gives_a_lower_bound_without_indexing(dataset, monkeypatch)
     leader.replicas = None
     assert dataset.run(replica_checks._update_count(leader, "claims"))
     assert leader.under_replicated_counts == {"claims": 2}
+    assert leader.missing_counts == {"claims": 1}
+
+
+@pytest.mark.parametrize(
+    ("files", "expected"), [([X, Y], (0, 0)), ([X], (1, 0)), ([], (2, 0)), (None, (2, 1))]
+)
+def test_blocks_without_a_copy_are_counted_separately(dataset, files, expected):
+    async def scan_dataset(_):
+        return create_inventories({"a": [X]} if files is None else {"a": [X, Y], "b": files})
+
+    leader = create_leader(dataset, scan_dataset)
+    assert dataset.run(replica_checks._update_count(leader, "claims"))
+    assert (leader.under_replicated_counts["claims"], leader.missing_counts["claims"]) == expected
 
 
 def test_a_scan_that_a_commit_has_overtaken_is_discarded(dataset):

@@ -151,3 +151,24 @@ def test_command_for_a_delta_table_replaces_a_damaged_copy_behind_a_link(tmp_pat
         subprocess.run([*command, "source/year=1/", "target/year=1/"], cwd=tmp_path, check=True)
     assert (tmp_path / "target/year=1").is_symlink()
     assert path.read_text() == "intact"
+
+
+def test_a_block_without_a_copy_is_counted_separately(cluster):
+    for worker, name in [("w0", NAMES[0]), ("w1", NAMES[0]), ("w0", NAMES[1])]:
+        (cluster.data_root / worker / "claims" / f"{name}.parquet").unlink()
+    cluster.client.get_dataset("claims")
+    status = cluster.client.get_status()
+    assert status["under_replicated_counts"] == {"claims": 2}
+    assert status["missing_counts"] == {"claims": 1}
+    expected = "Blocks of claims without a copy on any worker that answers: 1"
+    assert expected in cluster.run_command("status").stdout
+
+
+def test_a_commit_counts_the_blocks_of_silent_holders_as_missing(cluster):
+    assert "missing_count" not in cluster.client.commit_dataset("claims")
+    for worker in ("w0", "w1"):
+        cluster.kill(worker)
+    write_table(create_table(1200, seed=9), cluster.data_root / "w2/claims/new.parquet")
+    outcome = cluster.client.commit_dataset("claims", expect_rows=13_200)
+    assert (outcome["under_replicated_count"], outcome["missing_count"]) == (11, 5)
+    assert cluster.client.get_status()["missing_counts"] == {"claims": 5}

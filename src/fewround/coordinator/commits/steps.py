@@ -56,6 +56,7 @@ class Leader(Protocol):
     replicas: ReplicaCache
     commit_locks: defaultdict[str, asyncio.Lock]
     under_replicated_counts: dict[str, int]
+    missing_counts: dict[str, int | None]
     single_zone_counts: dict[str, int | None]
     workers: WorkerSettings
     shared: SharedDatasets
@@ -102,13 +103,16 @@ async def run_commit(
         await asyncio.sleep(_RESCAN_SECONDS)
     if outcome.under_replicated_count is not None:
         leader.under_replicated_counts[name] = outcome.under_replicated_count
+        leader.missing_counts[name] = outcome.missing_count or 0
         leader.single_zone_counts[name] = outcome.single_zone_count
     elif outcome.status == "unchanged":  # a repeated request
+        dataset = leader.repository.datasets[name]
         outcome = replace(
             outcome,
             under_replicated_count=leader.under_replicated_counts.get(name),
+            missing_count=None if dataset.shared else leader.missing_counts.get(name) or None,
             single_zone_count=leader.single_zone_counts.get(name)
-            if has_zones(leader.repository.datasets[name], leader.workers.zones)
+            if has_zones(dataset, leader.workers.zones)
             else None,
         )
     elif outcome.status == "refused" and not request.dry_run:

@@ -169,11 +169,15 @@ async def commit_dataset(
     cache.record_commit(name, candidate.changes, candidate.paths)
     await record_members(repository, name, inventories)
     block_count = await asyncio.to_thread(candidate.changes.count_under_replicated)
+    missing_count = None
+    if block_count and not shared:
+        missing_count = await asyncio.to_thread(candidate.changes.count_missing) or None
     keys = await cache.find_single_zone_blocks(candidate.changes, zones, dataset)
     return replace(
         outcome,
         snapshot=dataset.latest_snapshot,
         under_replicated_count=block_count,
+        missing_count=missing_count,
         single_zone_count=None if keys is None else len(keys),
     )
 

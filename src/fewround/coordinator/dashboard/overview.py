@@ -78,6 +78,7 @@ def describe_datasets(leader: Leader, cluster: ClusterStatus) -> list[DatasetHea
                 member_count=len(dataset.members),
                 absent_member_count=len(absent_workers.intersection(dataset.members)),
                 under_replicated_count=cluster.under_replicated_counts.get(name),
+                missing_count=cluster.missing_counts.get(name),
                 single_zone_count=cluster.single_zone_counts.get(name),
                 committed_at=committed_at,
                 refused_at=refused_at if (refused_at or 0) > (committed_at or 0) else None,

@@ -199,6 +199,7 @@ async def _delete_dataset(request: web.Request, leader: Leader) -> web.Response:
     async with _change_dataset(request, leader, "dataset_deleted") as name:
         await leader.repository.delete_dataset(name, check, [format_run_prefix(name)])
         leader.under_replicated_counts.pop(name, None)
+        leader.missing_counts.pop(name, None)
         leader.single_zone_counts.pop(name, None)
     return create_json_response({})
 

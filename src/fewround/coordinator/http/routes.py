@@ -239,12 +239,13 @@ async def create_description_response(leader: Leader, name: str) -> web.Response
         leader.repository, name, inventories, leader.replicas, leader.workers.zones
     )
     if description.snapshot == leader.repository.datasets[name].latest_snapshot:
-        leader.under_replicated_counts[name] = sum(
+        missing_count, degraded_count, single_zone_count = (
             len(getattr(description, key)) + description.omitted_counts.get(key, 0)
-            for key in ("missing", "under_replicated")
+            for key in ("missing", "under_replicated", "single_zone")
         )
-        omitted_count = description.omitted_counts.get("single_zone", 0)
-        leader.single_zone_counts[name] = len(description.single_zone) + omitted_count
+        leader.under_replicated_counts[name] = missing_count + degraded_count
+        leader.missing_counts[name] = missing_count
+        leader.single_zone_counts[name] = single_zone_count
     return create_json_response(description)
 
 

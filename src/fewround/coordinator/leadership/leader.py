@@ -130,6 +130,7 @@ class Leader:
         self.hash_samples = caches.hash_samples
         self.replicas = caches.replicas
         self.under_replicated_counts: dict[str, int] = {}  # by dataset, at its last count
+        self.missing_counts: dict[str, int | None] = {}
         self.single_zone_counts: dict[str, int | None] = {}
         self.workers = WorkerSettings(repository)
         self.driver.handle_event(DrainingChanged(self.workers.draining_workers))
@@ -297,6 +298,11 @@ class Leader:
                 name: self.under_replicated_counts.get(name)
                 for name, dataset in sorted(self.repository.datasets.items())
                 if dataset.latest_snapshot
+            },
+            missing_counts={
+                name: self.missing_counts.get(name)
+                for name, dataset in sorted(self.repository.datasets.items())
+                if dataset.latest_snapshot and not dataset.shared
             },
             single_zone_counts={
                 name: self.single_zone_counts.get(name)

@@ -53,12 +53,15 @@ async def _update_count(leader: Leader, name: str) -> bool:
     single_zone_count = None
     if loss_count > _MAXIMUM_INDEXED_LOSS_COUNT:
         block_count = -(-loss_count // dataset.replica_count)  # a lower bound
+        missing_count = max(len(blocks) - file_count, 0) or None  # likewise
     else:
         changes = await leader.replicas.compare_disks(repository, name, inventories)
         block_count = await asyncio.to_thread(changes.count_under_replicated)
+        missing_count = await asyncio.to_thread(changes.count_missing)
         keys = await leader.replicas.find_single_zone_blocks(changes, leader.workers.zones)
         single_zone_count = None if keys is None else len(keys)
     if is_current():
         leader.under_replicated_counts[name] = block_count
+        leader.missing_counts[name] = missing_count
         leader.single_zone_counts[name] = single_zone_count
     return is_current()

@@ -97,7 +97,12 @@ class Coordinator:
         )
         counts = {
             key: {name: x for name, x in getattr(status, key).items() if submitter.can_access(name)}
-            for key in ("under_replicated_counts", "single_zone_counts", "key_versions")
+            for key in (
+                "under_replicated_counts",
+                "missing_counts",
+                "single_zone_counts",
+                "key_versions",
+            )
         }
         jobs = [job for job in status.jobs if submitter.can_access(job.dataset)]
         datasets = list(filter(submitter.can_access, status.datasets))

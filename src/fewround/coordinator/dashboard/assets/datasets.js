@@ -10,7 +10,8 @@ const LISTED_COUNT = 50;
 
 /** A risk has a `verdict` if it means that last night's delivery is not committed. */
 export function listRisks(dataset, nights, now) {
-  const { under_replicated_count, single_zone_count, absent_member_count, refused_at, committed_at } = dataset;
+  const { under_replicated_count, missing_count, single_zone_count, absent_member_count, refused_at, committed_at } = dataset;
+  const degradedCount = under_replicated_count - missing_count; // null counts as 0
   const hasModels = nights.some((entry) => entry.dataset === dataset.name);
   const isReverted = nights.some(
     (entry) => entry.dataset === dataset.name && entry.nights[0]?.is_reverted && entry.models.map(getLatestState).includes("published"),
@@ -31,9 +32,13 @@ export function listRisks(dataset, nights, now) {
       verdict: "The latest delivery was reverted",
       text: "The latest delivery was reverted, but its published results still have its rows.",
     },
-    under_replicated_count > 0 && {
+    missing_count > 0 && {
       tone: "failure",
-      text: `${formatCount(under_replicated_count, "block")} with ${dataset.replica_count > 1 ? `fewer than ${dataset.replica_count} copies, or with none` : "no copy"}.`,
+      text: `${formatCount(missing_count, "block")} with no copy on any worker that answers.`,
+    },
+    degradedCount > 0 && {
+      tone: "failure",
+      text: `${formatCount(degradedCount, "block")} with ${dataset.replica_count > 1 ? `fewer than ${dataset.replica_count} copies${missing_count === null ? ", or with none" : ""}` : "no copy"}.`,
     },
     single_zone_count > 0 && { tone: "warning", text: `${formatCount(single_zone_count, "block")} in fewer than two zones.` },
     absent_member_count > 0 && {
