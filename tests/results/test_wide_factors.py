@@ -148,6 +148,38 @@ def test_bad_graph_file_is_refused(tmp_path, content, message):
         fewround.fit(ROWS, "claims ~ mrf(vehicle, graph=g)", graphs={"g": tmp_path / "pairs.csv"})
 
 
+@pytest.mark.parametrize(
+    ("label", "message"),
+    [("NA", "stands for null"), ("\\N", "stands for null"), ("12", "both '12' and '012'")],
+)
+def test_graph_with_a_damaged_label_is_refused(label, message):
+    rows = ROWS.assign(area=ROWS.vehicle.map("{:03d}".format))
+    pairs = [(f"{index:03d}", f"{index + 1:03d}") for index in range(400)] + [("007", label)]
+    with pytest.raises(RefusalError, match=message):
+        fewround.fit(rows, "claims ~ mrf(area, graph=g)", graphs={"g": pairs})
+
+
+def test_graph_files_of_each_format_have_the_same_pairs(tmp_path):
+    pairs = pd.DataFrame({"first": ["01", "02"], "second": ["02", "03"]})
+    pairs.to_csv(tmp_path / "pairs.csv.gz", index=False)
+    pairs.to_parquet(tmp_path / "pairs.parquet")
+    (tmp_path / "joined.csv").write_text("sep=;\na;b\n01;02\n\ufeffa;b\n02;03\n")
+    for name in ("pairs.csv.gz", "pairs.parquet", "joined.csv"):
+        assert read_pair_file(str(tmp_path / name)) == [["01", "02"], ["02", "03"]]
+
+
+def test_graph_frame_with_a_null_is_refused():
+    pairs = pd.DataFrame({"first": [1, 2], "second": [2, None]})
+    with pytest.raises(RefusalError, match="null label"):
+        fewround.fit(ROWS, "claims ~ mrf(vehicle, graph=g)", graphs={"g": pairs})
+
+
+def test_level_without_rows_is_named_like_the_floats_of_its_column():
+    rows, pairs = ROWS.astype({"vehicle": float}), [(index, index + 1) for index in range(400)]
+    fit = fewround.fit(rows, "claims ~ mrf(vehicle, graph=g)", graphs={"g": pairs})
+    assert [name[-7:] for name in fit.params.index[-2:]] == ["[399.0]", "[400.0]"]
+
+
 def test_graph_of_numbers_is_the_same_from_a_file_and_a_frame(tmp_path):
     pairs = pd.DataFrame({"first": range(399), "second": range(1, 400)})
     pairs.to_csv(tmp_path / "pairs.csv", index=False)

@@ -1,8 +1,11 @@
 """The `graphs` of a model: files, frames or lists of adjacent pairs, as a request has them."""
 
 import csv
+import io
 import os
+import re
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any
 
 from fewround.errors import RefusalError
@@ -22,6 +25,9 @@ def _list_pairs(source: Any) -> Any:
         return source
     if isinstance(source, str | os.PathLike):
         return read_pair_file(os.fspath(source))
+    if hasattr(source, "isna") and source.isna().any(axis=None):
+        message = "A graph has a null label. Pair a label without a neighbour with itself."
+        raise RefusalError("invalid_model", message, ["graphs"])
     if hasattr(source, "to_numpy"):  # a data frame
         source = source.to_numpy()
     if getattr(source, "dtype", None) == "float64" and (source % 1 == 0).all():
@@ -30,30 +36,39 @@ def _list_pairs(source: Any) -> Any:
 
 
 def read_pair_file(path: str) -> list[list[str]]:
-    """Return the lines of a CSV file with two labels each, as text.
+    """Return the rows of a CSV or Parquet file with two labels each, as text.
 
-    The first line is a header if neither of its fields occurs again.
+    The first line is a header if neither of its fields occurs in a different line.
     """
+    from fewround.tabular.table_files import is_parquet_file, open_input, read_table
 
     def refuse_file(problem: str) -> RefusalError:
         return RefusalError("invalid_model", f"The graph file {path} {problem}.", ["graphs"])
 
     try:
-        with open(path, encoding="utf-8-sig", newline="") as file:  # noqa: PTH123
+        if is_parquet_file(Path(path)):
+            table = read_table(path)
+            if table.num_columns != 2 or any(column.null_count for column in table.columns):
+                raise refuse_file("does not have exactly two columns without nulls")
+            return [list(map(str, pair)) for pair in zip(*table.to_pydict().values(), strict=True)]
+        with io.TextIOWrapper(open_input(Path(path)), "utf-8-sig", newline="") as file:
             text = file.read(MAXIMUM_REQUEST_BYTES + 1)
     except OSError as error:
-        raise refuse_file(f"cannot be read: {error.strerror}") from None
+        cause = os.strerror(error.errno) if error.errno else error
+        raise refuse_file(f"cannot be read: {cause}") from None
     except UnicodeDecodeError:
         raise refuse_file("is not UTF-8 text. Save it as CSV with that encoding") from None
     lines = text.splitlines(keepends=True)
     if len(text) > MAXIMUM_REQUEST_BYTES or len(lines) > MAXIMUM_GRAPH_PAIR_COUNT:
         raise refuse_file(f"has more than {MAXIMUM_GRAPH_PAIR_COUNT:,} lines or 32 MiB")
+    if lines and re.fullmatch(r"sep=.\s*", lines[0]):  # as Excel reads it
+        lines[0] = "\n"
     first = next((line for line in lines if line.strip()), "")
     reader = csv.reader(lines, delimiter=max(",;\t", key=first.count), skipinitialspace=True)
     pairs = []
     try:
         for fields in reader:
-            if not any(pair := [item.strip() for item in fields]):
+            if not any(pair := [item.strip().lstrip("\ufeff") for item in fields]):
                 continue
             if len(pair) < 2 or not all(pair[:2]) or any(pair[2:]):
                 raise csv.Error
@@ -61,8 +76,9 @@ def read_pair_file(path: str) -> list[list[str]]:
     except csv.Error:
         problem = f"does not have exactly two labels in line {reader.line_num:,}, as in `1011,1012`"
         raise refuse_file(problem) from None
-    if pairs[1:] and {label for pair in pairs[1:] for label in pair}.isdisjoint(pairs[0]):
-        del pairs[0]
+    others = [pair for pair in pairs if pair != pairs[0]]
+    if others and {label for pair in others for label in pair}.isdisjoint(pairs[0]):
+        pairs = others
     if not pairs:
         raise refuse_file("has no pair")
     return pairs

@@ -100,7 +100,7 @@ def test_frozen_refit_of_another_family_is_verified(family, dense, wide):
 
 def test_new_label_of_an_unshrunk_frozen_factor_is_refused():
     fit = fewround.fit(ROWS, "cost ~ postcode", family="gamma", frozen_refits=1)
-    with pytest.raises(RefusalError, match="frozen effects of postcode"):
+    with pytest.raises(RefusalError, match=r"new label of postcode.*--new-fit"):
         refit(fit, [create_source(ROWS), create_source(NIGHTS[0].assign(postcode="new"))])
 
 

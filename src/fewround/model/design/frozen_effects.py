@@ -9,6 +9,7 @@ from fewround.expressions.nodes import Expression, create_column, create_constan
 from fewround.model.design.design import Design, Factor, Input, Term
 from fewround.model.design.periods import find_latest_period
 from fewround.model.design.saved import load_model
+from fewround.model.design.selection import FROZEN_INPUT_PREFIX
 from fewround.model.design.wide_terms import split_design
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
@@ -29,7 +30,7 @@ def freeze_design(design: Design, coefficients: FloatArray) -> Design:
     inputs = [design.roles.offset] if design.roles.offset else []
     for term, effects in zip(split.wide_terms, split.gather_effects(coefficients), strict=True):
         lookup = _create_lookup(design.factors[term.factor_indices[0]], term, effects)
-        inputs.append(Input(f"the frozen effects of {term.name}", lookup))
+        inputs.append(Input(f"{FROZEN_INPUT_PREFIX} {term.name}", lookup))
     total = functools.reduce(
         lambda left, right: Expression("add", (left, right)), (item.expression for item in inputs)
     )

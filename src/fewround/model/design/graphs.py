@@ -1,17 +1,19 @@
 """The labels of a graph of neighbours, in the type and the form of a factor's levels."""
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 
 from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError
+from fewround.expressions.key_index import list_key_spellings
 from fewround.protocol.aggregate import Label
 from fewround.protocol.attachments import unpack_attachment
 from fewround.protocol.specification import Graph
 
 _INTEGER = re.compile(r"(-?[0-9]{1,18})(\.0+)?")
+_NULL_MARKERS = frozenset(["", "\\n", "na", "n/a", "#n/a", "<na>", "nan", "null", "none"])
 
 
 def load_graph(graphs: Mapping[str, str | Graph] | None, name: str) -> Graph:
@@ -35,8 +37,33 @@ def list_graph_labels(graph: Graph, levels: Sequence[Label]) -> list[Label]:
     if all(isinstance(level, str) for level in levels):
         forms += map(str, distinct)
     else:
+        number_type = float if any(isinstance(level, float) for level in levels) else int
         forms += (
-            int(found[1]) if (found := _INTEGER.fullmatch(str(key))) else key for key in distinct
+            number_type(found[1]) if (found := _INTEGER.fullmatch(str(key))) else key
+            for key in distinct
         )
     matches = dict(zip(distinct, match_unicode_forms(forms, levels), strict=True))
     return [matches[label] for label in labels]
+
+
+def describe_damaged_label(labels: Collection[Label], levels: Collection[Label]) -> str | None:
+    """Return the problem of a graph's label that is none of `levels`, and seems to be no area.
+
+    It would become a level without rows, and connect all of its neighbours.
+    """
+    texts = sorted(label for label in labels if isinstance(label, str))
+    by_spelling: dict[str, list[str]] = {}
+    for text in texts:
+        by_spelling.setdefault(list_key_spellings(text)[-1], []).append(text)
+    for text in (text for text in texts if text not in levels):
+        if text.strip().lower() in _NULL_MARKERS:
+            return (
+                f"{text!r}, which stands for null. Pair a label without a neighbour with itself, or"
+                " rename this one if it is an area."
+            )
+        if others := [item for item in by_spelling[list_key_spellings(text)[-1]] if item != text]:
+            return (
+                f"both {text!r} and {others[0]!r}, which differ only in leading zeros, spaces or"
+                " the format of a number. Spell every label as the rows do."
+            )
+    return None

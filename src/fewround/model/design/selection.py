@@ -56,6 +56,7 @@ _NULL_CONDITION_HINT = (
 _TEXT_HINT = (
     "Rewrite the column with a numeric type, or convert it, as in I(x == 'yes') or lookup()."
 )
+FROZEN_INPUT_PREFIX = "the frozen effects of"  # in the name of an offset
 _PARTITION_NOTE = (
     " A partition column is a number or a date if every directory's value is written as one"
     " (1, not 01), and otherwise text. `dataset commit --column-type` changes its type."
@@ -254,6 +255,11 @@ class Selection:
         except EvaluationError as error:
             names = list_columns(error.expression)
             problem = f"In {item.name}, {error}."
+            if error.expression.operator == "lookup" and FROZEN_INPUT_PREFIX in item.name:
+                problem = (
+                    f"A new label of {', '.join(names)} has no frozen effect. Fit the model again,"
+                    " as with `run --new-fit`."
+                )
             if not error.row_count and any(self._columns[name].is_partition for name in names):
                 problem += _PARTITION_NOTE
             code: ReasonCode = "invalid_value" if error.row_count else "invalid_model"

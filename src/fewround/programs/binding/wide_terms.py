@@ -13,7 +13,7 @@ from fewround.limits import (
     MAXIMUM_WIDE_LEVEL_COUNT,
 )
 from fewround.model.design.design import Factor, WideTerm
-from fewround.model.design.graphs import list_graph_labels, load_graph
+from fewround.model.design.graphs import describe_damaged_label, list_graph_labels, load_graph
 from fewround.model.families.families import get_family
 from fewround.model.formula.combinations import WIDE_CONFLICTS, Feature
 from fewround.model.formula.parser import Component, FormulaTerm, ParsedModel
@@ -43,6 +43,9 @@ def add_graph_levels(
             f" {abbreviate_names(map(repr, unknown))}.{describe_lookalike(unknown, list(labels))}"
             " Add their pairs. A label without a neighbour is paired with itself."
         )
+        raise RefusalError("invalid_value", message, [factor.name])
+    if problem := describe_damaged_label(labels, {*factor.levels, factor.missing_label}):
+        message = f"The graph {component.graph!r} has {problem}"
         raise RefusalError("invalid_value", message, [factor.name])
     texts = sorted(key for key in labels if isinstance(key, str) and key != factor.missing_label)
     if texts and observed and all(isinstance(level, int) for level in observed):
