@@ -127,13 +127,16 @@ class SharedState:
 
     async def _encode_reply(self, task):
         """Return a function of a task's row count, whose result is the encoded aggregate."""
-        aggregate = compact_aggregate((await self.runner.run_task(task)).aggregate)
+        reply = await self.runner.run_task(task)
+        aggregate = await asyncio.to_thread(compact_aggregate, reply.aggregate)
 
         @functools.cache  # real workers encode theirs at the same time
         def encode_aggregate(scale):
             return Raw(encode_value(replace(aggregate, sums=aggregate.sums * scale)))
 
         real_count, is_scaled = messages.count_rows(self.ranges), self.dataset.scales_sums
+        if not is_scaled:  # a wide reply would stop the heartbeats of all workers
+            await asyncio.to_thread(encode_aggregate, 1)
         return lambda row_count: encode_aggregate(row_count / real_count if is_scaled else 1)
 
 

@@ -2,6 +2,7 @@
 
 Each fit prints one line of JSON. Row counts are checked, and estimates are not. `--real-rows` sets
 how many entries of a reply are nonzero, so compare `worker_kilobytes` with that of more rows.
+`territory` has rows of its own, so it must be the only model, and needs 10 million real rows.
 """
 
 import argparse
@@ -15,9 +16,9 @@ from pathlib import Path
 import psutil
 from emulated_cluster import EmulatedCluster
 from emulated_workers import EmulatedDataset
-from jobs.book import WIDE_FORMULA, Book
 from nights.emulated import load_result, run_commands, wait_for_idle_coordinators
 from support import DATASET
+from wide.book import Book, list_dense_terms
 
 from fewround.synthetic.portfolio import MAIN_FORMULA, TERRITORY_FORMULA
 
@@ -28,7 +29,8 @@ FORMULAS = {
     # The cross table of two factors is dense.
     "2000-crossed": f"{MAIN_FORMULA} + C(territory) + C(hash(policy_id) % 1542)",
     "wide": f"{MAIN_FORMULA} + C(hash(policy_id) % 30000, credibility=50)",
-    "40000x10000": WIDE_FORMULA,  # needs --book
+    "territory": f"claims ~ {' + '.join(list_dense_terms())} + C(postcode, credibility=auto)"
+    " + C(vehicle, credibility=auto)",
 }
 _FILES_PER_WORKER = 50
 _MEMORY_POLL_SECONDS = 0.05
@@ -54,6 +56,15 @@ def measure_memory(processes):
     finally:
         finished.set()
         thread.join()
+
+
+def write_territory_rows(root, row_count, worker_count):
+    """Write 40,000 x 10,000 levels, whose sums times `worker_count` have the claims of the book."""
+    (directory := root / "worker-000" / DATASET).mkdir(parents=True)
+    for index, rows in enumerate(Book(row_count, 200, 10_000).iterate_chunks()):
+        rows[["claims", "exposure"]] /= worker_count
+        rows.to_parquet(directory / f"{index}.parquet", index=False)
+    return root
 
 
 def time_fit(cluster, formula, result_path):
@@ -87,26 +98,23 @@ def main():
     parser.add_argument("--rows", type=float, default=4e10)
     parser.add_argument("--real-rows", type=int, default=400_000)
     parser.add_argument("--relays", type=int)
-    parser.add_argument("--book", type=Path, help="keeps --real-rows of jobs/book.py for the sums")
+    parser.add_argument("--task-seconds", type=float, default=0.0)
     arguments = parser.parse_args()
     file_rows = int(arguments.rows) // (_FILES_PER_WORKER * arguments.workers)
     dataset = EmulatedDataset(arguments.workers, _FILES_PER_WORKER, file_rows, 0)
     data = {"rows": arguments.real_rows, "file_rows": arguments.real_rows, "territory": True}
-    if arguments.book:
-        book = Book(
-            arguments.book, "monthly", arguments.real_rows, peril_count=0, has_wide_factors=True
-        )
-        book.write_stages("base")
-        data = {"data": (book.root / "base", None)}
-    with (
-        tempfile.TemporaryDirectory() as name,
-        EmulatedCluster(Path(name), dataset, False, arguments.relays, **data) as cluster,
-    ):
-        cluster.start_nodes(2)
+    with contextlib.ExitStack() as stack:
+        root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        if arguments.models == ["territory"]:
+            counts = arguments.real_rows, arguments.workers
+            data = {"data": (write_territory_rows(root / "rows", *counts), None)}
+        cluster = EmulatedCluster(root, dataset, False, arguments.relays, **data)
+        stack.enter_context(cluster)
+        cluster.start_nodes(2, arguments.task_seconds)
         creation = "dataset", "create", DATASET, "--workers", arguments.workers, "--replicas", 2
         run_commands(cluster, [creation, ("dataset", "commit", DATASET)])
         for model in arguments.models:
-            figures = time_fit(cluster, FORMULAS[model], Path(name, "result.json"))
+            figures = time_fit(cluster, FORMULAS[model], root / "result.json")
             print(json.dumps({"model": model, **figures}), flush=True)
 
 

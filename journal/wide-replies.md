@@ -92,6 +92,23 @@ count only together, at a later time, so they go to the leader whole. The leader
 A lost subtotal repeats the whole exchange. Reopening only its rows would save work, but would make accepted rows revocable, on which the coverage and the hedges
 rely. The repetition has a new token, since task indices start again, and no subtotals, so it happens once.
 
+## Wide requests
+
+A fit of 40,000 × 10,000 levels also has large *requests*: 0.56 MB for each round, and 5.7 MB for the products of 16 probes. Each connection
+had its own copy, which is 4.5 GB for 800 workers, and a TLS connection keeps a buffer as large as its largest write.
+
+| Change | Its gain |
+|---|---|
+| The connections share one copy of a request, and each writes fragments of 128 KiB as its socket drains | The memory no longer depends on the request's size |
+| The probes are rounded like their products | 2.1 MB instead of 5.7 |
+| A draining request counts as a heartbeat, and a worker encodes a large reply in a thread | Neither delays the answer to a probe. The gain in hedges was not measured |
+| Byte planes are interleaved in chunks, and those of zeros are skipped | 16 ms instead of 20 for a border |
+
+`wide_replies.py territory --real-rows 10000000 --task-seconds 2`, with the leader, three relays and the emulator on four cores, took 116 s in one run, before the last
+change. The leader and its relays peaked at 2.1 GiB, and used 44 and 130 CPU seconds. The replies were equal, so the cross table was 800 times too sparse, and the fit needed 11 products instead of 2.
+
+A first emulation repeated the claims too. That multiplies each level's noise, and the fit was stopped after 15 rounds. The benchmark now divides the claims by the number of workers.
+
 ## What remains
 
 The bytes fell to a fifth, but about 1 s of each fit does not depend on them, and the emulator shares the cores. A relay's profile is flat: socket calls, decryption and about

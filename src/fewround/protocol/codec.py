@@ -19,6 +19,7 @@ _MAXIMUM_COMPRESSED_SHARE = 1 / 3  # above it, decompression takes longer than t
 # An array whose lowest plane is so much smaller than that of its leading mantissa bits was rounded
 # to save bytes, and is compressed at any share.
 _ROUNDED_PLANE_RATIO = 4
+_CHUNK_LENGTH = 2**15  # these values stay in the cache while their planes are interleaved
 
 
 def _encode_array(value: Any) -> Any:
@@ -43,15 +44,20 @@ def _decompress_array(content: memoryview) -> Any:
     size, decompressor = math.prod(shape), zstandard.ZstdDecompressor()
     if not (0 <= 8 * size <= MAXIMUM_MESSAGE_BYTES and len(frames) == 8):
         raise ValueError(f"compressed array has the shape {shape} and {len(frames)} byte planes")
-    array = np.empty(size, "<f8")
+    planes = {}
     try:
-        for plane, frame in zip(array.view("u1").reshape(-1, 8).T, frames, strict=True):
+        for index, frame in enumerate(frames):
             if zstandard.frame_content_size(frame) != size:
                 raise ValueError(f"a byte plane does not have the {size} bytes of its array")
-            plane[:] = np.frombuffer(decompressor.decompress(frame), "u1")
+            if (plane := np.frombuffer(decompressor.decompress(frame), "u1")).max(initial=0):
+                planes[index] = plane
     except zstandard.ZstdError as error:
         raise ValueError(f"compressed array is damaged: {error}") from None
-    return array.reshape(shape)
+    array = np.zeros((size, 8), "u1")
+    for start in range(0, size, _CHUNK_LENGTH):
+        for index, plane in planes.items():
+            array[start : start + _CHUNK_LENGTH, index] = plane[start : start + _CHUNK_LENGTH]
+    return array.view("<f8").reshape(shape)
 
 
 def _decode_array(code: int, content: memoryview) -> Any:

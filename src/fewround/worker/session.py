@@ -72,6 +72,8 @@ from fewround.worker.uploads import Uploader
 # It covers a coordinator's restart. A worker without a leader for longer may have missed writes.
 _RECENT_CONTACT_SECONDS = 30.0
 
+_THREADED_REPLY_BYTES = 2**22  # encoding more would delay the reply to a probe, and cause hedges
+
 logger = structlog.get_logger()
 
 
@@ -234,7 +236,10 @@ class Session:
         del attachments
         if task.is_summable and isinstance(reply, Contribution):
             reply = SummableContribution(*astuple(reply))
-        content = encode_message(reply)
+        if isinstance(reply, Contribution) and reply.aggregate.sums.nbytes > _THREADED_REPLY_BYTES:
+            content = await asyncio.to_thread(encode_message, reply)
+        else:
+            content = encode_message(reply)
         if isinstance(reply, Contribution):
             await self._uploader.send_reply(reply, len(content), lambda: content)
         else:

@@ -72,8 +72,6 @@ class WorkerConnection(ABC):
         self._deltas.known_files = known_files
 
     def _encode_message(self, message: CoordinatorMessage) -> bytes:
-        if isinstance(message, Task):
-            return encode_value(self._requests.pack_task(message))
         return encode_value(
             self._deltas.pack_scan(message) if isinstance(message, Scan) else message
         )
@@ -141,6 +139,8 @@ class DirectConnection(WorkerConnection):
         self._upload_report: asyncio.TimerHandle | None = None
 
     def send_message(self, message: CoordinatorMessage) -> int:
+        if isinstance(message, Task):
+            return self._socket.send_task(self._requests.pack_task(message))
         content = self._encode_message(message)
         self._socket.send_frame(content)
         return len(content)

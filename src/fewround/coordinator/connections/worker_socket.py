@@ -5,6 +5,7 @@ import logging
 import socket
 import ssl
 import struct
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -14,15 +15,19 @@ from aiohttp import WSMsgType, web
 from aiohttp.http_exceptions import HttpProcessingError
 from aiohttp.log import server_logger
 from msgspec import DecodeError, Struct
+from msgspec.structs import astuple
 
 from fewround.coordinator.connections.upload_budget import Upload, get_upload_budget
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.protocol.codec import create_decoder, encode_value
-from fewround.protocol.messages import PING_SECONDS, UploadGrant, UploadRequest
+from fewround.protocol.messages import PING_SECONDS, Task, UploadGrant, UploadRequest
 
 # A worker that reconnects may get a task and a scan for every job at once.
 _MAXIMUM_BUFFERED_BYTES = 8 * MAXIMUM_MESSAGE_BYTES
 _SHUTDOWN_SECONDS = 0.5
+# A larger request is written in fragments of this size, as fast as its connection takes them.
+_FRAGMENT_BYTES = 2**17
+_FINAL, _BINARY = 0x80, 0x02  # in the first byte of a frame
 _UPLOAD_REQUEST_PREFIX = encode_value(UploadRequest(0, 0))[:-2]
 
 logger = structlog.get_logger()
@@ -50,8 +55,14 @@ class Rejection(Struct, frozen=True):
 class TransportObserver(asyncio.Protocol):
     """Passes a transport's events on to its earlier protocol, and each read's size to `on_read`."""
 
-    def __init__(self, transport: asyncio.Transport, on_read: Callable[[int], None]) -> None:
-        self._protocol, self._on_read = transport.get_protocol(), on_read
+    def __init__(
+        self,
+        transport: asyncio.Transport,
+        on_read: Callable[[int], None],
+        on_drain: Callable[[], None] = lambda: None,
+    ) -> None:
+        self.is_paused = False
+        self._protocol, self._on_read, self._on_drain = transport.get_protocol(), on_read, on_drain
         transport.set_protocol(self)
 
     def data_received(self, data: bytes) -> None:
@@ -62,10 +73,13 @@ class TransportObserver(asyncio.Protocol):
         self._protocol.connection_lost(exc)
 
     def pause_writing(self) -> None:
+        self.is_paused = True
         self._protocol.pause_writing()
 
     def resume_writing(self) -> None:
+        self.is_paused = False
         self._protocol.resume_writing()
+        asyncio.get_running_loop().call_soon(self._on_drain)  # a TLS transport is not reentrant
 
 
 class WorkerSocket:
@@ -85,6 +99,9 @@ class WorkerSocket:
         self._transport = request.transport
         self._budget = get_upload_budget(asyncio.get_running_loop())
         self._upload: Upload | None = None
+        self._observer: TransportObserver | None = None
+        self._frames: deque[tuple[int, bytes | memoryview]] = deque()  # first bytes and payloads
+        self._queued_bytes = 0
 
     async def answer_handshake(self, rejection: Rejection | None) -> web.Response | None:
         """Open the WebSocket, or return the response that the request gets instead."""
@@ -98,21 +115,58 @@ class WorkerSocket:
         )
 
     def observe_reads(self, on_read: Callable[[], None]) -> None:
+        """Call `on_read` also when the worker reads part of a request, which delays probes."""
+
+        def record_drain() -> None:
+            if self._frames:
+                on_read()
+                self._write_frames()
+
         def record_read(byte_count: int) -> None:
             if self._upload:
                 self._upload.received_bytes += byte_count
             on_read()
 
         if self._transport and not self._transport.is_closing():
-            TransportObserver(self._transport, record_read)
+            self._observer = TransportObserver(self._transport, record_read, record_drain)
+            self._transport.set_write_buffer_limits(_FRAGMENT_BYTES)
 
     def send_frame(self, content: bytes | memoryview) -> None:
         """The frame is written here, since aiohttp's coroutine would need a task and a queue."""
+        self._frames.append((_FINAL | _BINARY, content))
+        self._queued_bytes += len(content)
+        self._write_frames()
+
+    def send_task(self, task: Task) -> int:
+        """Return its size. The connections of an exchange share one copy of a large request."""
+        if len(task.request) <= _FRAGMENT_BYTES:
+            self.send_frame(content := encode_value(task))
+            return len(content)
+        values, request = (task.__struct_config__.tag, *astuple(task)), memoryview(task.request)
+        index = 1 + task.__struct_fields__.index("request")
+        head = struct.pack("!BH", 0xDC, len(values))  # of a MessagePack array
+        head += b"".join(map(encode_value, values[:index]))
+        tail = b"".join(map(encode_value, values[index + 1 :]))
+        starts = range(0, len(request), _FRAGMENT_BYTES)
+        fragments = ((0, request[start : start + _FRAGMENT_BYTES]) for start in starts)
+        self._frames += (_BINARY, head), *fragments, (_FINAL, tail)
+        self._queued_bytes += (byte_count := len(head) + len(request) + len(tail))
+        self._write_frames()
+        return byte_count
+
+    def _write_frames(self) -> None:
         transport = self._transport
-        if transport and not transport.is_closing():
-            transport.write(_create_frame_header(len(content)) + content)
-            if transport.get_write_buffer_size() > _MAXIMUM_BUFFERED_BYTES:
-                self.close()
+        if not transport or transport.is_closing():
+            self._frames.clear()
+            return
+        while self._frames and not (self._observer and self._observer.is_paused):
+            first_byte, payload = self._frames.popleft()
+            self._queued_bytes -= len(payload)
+            transport.write(_create_frame_header(first_byte, len(payload)) + payload)
+            if transport.is_closing():
+                return
+        if self._queued_bytes + transport.get_write_buffer_size() > _MAXIMUM_BUFFERED_BYTES:
+            self.close()
 
     async def receive_frame(self) -> bytes | None:
         """Return None when the connection closes or a frame is not binary.
@@ -198,10 +252,10 @@ def _is_loggable(record: logging.LogRecord) -> bool:
     return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
 
 
-def _create_frame_header(length: int) -> bytes:
-    """Return the header of a final, binary, unmasked frame (RFC 6455, section 5.2)."""
+def _create_frame_header(first_byte: int, length: int) -> bytes:
+    """Return the header of an unmasked frame (RFC 6455, section 5.2)."""
     if length < 126:
-        return struct.pack("!BB", 0x82, length)
+        return struct.pack("!BB", first_byte, length)
     if length < 2**16:
-        return struct.pack("!BBH", 0x82, 126, length)
-    return struct.pack("!BBQ", 0x82, 127, length)
+        return struct.pack("!BBH", first_byte, 126, length)
+    return struct.pack("!BBQ", first_byte, 127, length)

@@ -146,7 +146,7 @@ class Relay:
         elif worker := self._sockets.get(record.connection_id):
             if isinstance(record, RelayedTask):
                 task = replace(_decode_task(record.content), request=self._request)
-                worker.send_frame(encode_value(task))
+                worker.send_task(task)
             elif isinstance(record, RelayedMessage):
                 worker.send_frame(record.content)
             else:

@@ -6,7 +6,13 @@ from typing import Any
 import numpy as np
 
 from fewround.passes.wide.cross_products import CrossProductsRequest
-from fewround.passes.wide.level_sums import Border, LevelSums, LevelSumsRequest
+from fewround.passes.wide.level_sums import (
+    FULL_MANTISSA_BITS,
+    Border,
+    LevelSums,
+    LevelSumsRequest,
+    round_mantissas,
+)
 from fewround.programs.wide.information import Information, convert_information
 from fewround.programs.wide.objective import WideObjective
 from fewround.programs.wide.structure import WideStructure
@@ -76,12 +82,15 @@ def multiply_cross_table(
     mantissa_bits: int,
 ) -> Steps[FloatArray]:
     """Return the cross block of `information` times `matrix`, whose rows are of block `index`."""
+    vectors = np.ascontiguousarray(structure.blocks[index].mapping @ matrix)
+    if mantissa_bits < FULL_MANTISSA_BITS:  # every worker receives them
+        round_mantissas(vectors, mantissa_bits)
     request = CrossProductsRequest(
         structure.row_design,
         information.estimate[: structure.dense_count],
         structure.compute_effects(information.estimate),
         factor_index=index,
-        vectors=structure.blocks[index].mapping @ matrix,
+        vectors=vectors,
         is_expected=information.options.is_expected,
         mantissa_bits=mantissa_bits,
     )
