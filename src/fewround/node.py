@@ -114,6 +114,13 @@ async def sleep_before_retry(seconds: float) -> None:
     await asyncio.sleep(seconds)
 
 
+def shield_operation(operation: Awaitable[_Result]) -> asyncio.Future[_Result]:
+    """Like `asyncio.shield`, which would log the error of an operation whose caller has left."""
+    task = asyncio.ensure_future(operation)
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    return asyncio.shield(task)
+
+
 async def defer_cancellation(operation: Awaitable[_Result]) -> _Result:
     """Return the result of `operation`. A cancellation takes effect only once it has ended."""
     task = asyncio.ensure_future(operation)

@@ -1,6 +1,7 @@
 """The repository's behaviour, on both stores."""
 
 import asyncio
+import gc
 import random
 import shutil
 
@@ -90,6 +91,28 @@ async def test_concurrent_and_cancelled_writes_leave_memory_equal_to_the_store(c
     async with open_repository(create_store()) as second:
         assert second.jobs == first.jobs
         assert [int(await second.load_result(f"job-{n}")) for n in range(30)] == list(range(30))
+
+
+@run_in_event_loop
+async def test_failure_of_a_cancelled_write_is_not_logged(create_store, monkeypatch):
+    reports, is_cancelled = [], asyncio.Event()
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: reports.append(context))
+
+    async def fail_write(*_):
+        await is_cancelled.wait()
+        raise LeadershipLostError("deposed")
+
+    monkeypatch.setattr(store := create_store(), "_write_in_leadership", fail_write)
+    write = asyncio.create_task(store.write(1, {"key": b""}))
+    await asyncio.sleep(0)
+    write.cancel()
+    await asyncio.wait([write])
+    del write
+    is_cancelled.set()
+    await asyncio.sleep(0.01)
+    gc.collect()
+    await store.close()
+    assert reports == []
 
 
 @run_in_event_loop

@@ -17,6 +17,7 @@ import structlog
 from msgspec import Struct
 from msgspec.structs import replace
 
+from fewround.node import shield_operation
 from fewround.store.etcd_gateway import EtcdGateway, TlsFiles
 from fewround.store.etcd_lease import keep_lease
 from fewround.store.etcd_space import EtcdSpace, create_full_error
@@ -157,7 +158,7 @@ class EtcdStore:
             *({"request_put": {"key": _encode_key(key), "value": values[key]}} for key in values),
         ]
         byte_count = 0 if use_reserve else sum(map(len, values.values()))
-        await asyncio.shield(self._write_in_leadership(leadership_number, operations, byte_count))
+        await shield_operation(self._write_in_leadership(leadership_number, operations, byte_count))
 
     async def _write_in_leadership(
         self, leadership_number: int, operations: list[Any], byte_count: int

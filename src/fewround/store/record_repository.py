@@ -7,6 +7,7 @@ from contextlib import suppress
 from functools import wraps
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
+from fewround.node import shield_operation
 from fewround.protocol.datasets import StoreRevision
 from fewround.store.fenced_store import FencedStore, compress_blob
 from fewround.store.interface import (
@@ -44,10 +45,7 @@ def serialize_write(
             async with self._write_lock:
                 return await method(self, *arguments, **keywords)
 
-        write = asyncio.create_task(run_locked())
-        # After a cancellation nobody else retrieves an error, which asyncio would then print.
-        write.add_done_callback(lambda _: write.cancelled() or write.exception())
-        return await asyncio.shield(write)
+        return await shield_operation(run_locked())
 
     return run_shielded
 

@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
+from fewround.node import shield_operation
+
 _Value = TypeVar("_Value")
 
 
@@ -22,9 +24,7 @@ class SharedRead(Generic[_Value]):
         """Return the result of a read that began after this call."""
         if self._next_read is None:
             self._next_read = asyncio.create_task(self._run_read())
-            # If all callers are cancelled, asyncio would print the error that nobody retrieves.
-            self._next_read.add_done_callback(lambda task: task.cancelled() or task.exception())
-        return await asyncio.shield(self._next_read)
+        return await shield_operation(self._next_read)
 
     async def _run_read(self) -> _Value:
         async with self._lock:

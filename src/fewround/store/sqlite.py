@@ -12,6 +12,7 @@ from pathlib import Path
 import structlog
 
 from fewround.files import sync_directory
+from fewround.node import shield_operation
 from fewround.store.interface import (
     AcceptOffer,
     LeadershipLostError,
@@ -149,7 +150,7 @@ class SqliteStore:
         *,
         use_reserve: bool = False,
     ) -> None:
-        await asyncio.shield(
+        await shield_operation(
             self._write_in_leadership(leadership_number, values, deleted_prefixes, use_reserve)
         )
 

@@ -27,6 +27,7 @@ from fewround.limits import (
     MAXIMUM_UPLOAD_BYTES,
 )
 from fewround.lru import LruCache
+from fewround.node import shield_operation
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.deliveries import Delivery, UploadedFile
 from fewround.protocol.delivery_files import decode_delivery
@@ -76,7 +77,7 @@ class Uploads:
         if key not in self._running:
             self._running[key] = asyncio.create_task(run_handler())
             self._running[key].add_done_callback(lambda _: self._running.pop(key))
-        result: _Result = await asyncio.shield(self._running[key])
+        result: _Result = await shield_operation(self._running[key])
         return result
 
     @asynccontextmanager

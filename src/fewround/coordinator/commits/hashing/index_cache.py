@@ -23,6 +23,7 @@ from fewround.datasets.repeats import ComparedChange
 from fewround.hash_index.index import HashIndex, compute_maximum_hash
 from fewround.hash_index.runs import BLOCK_RECORD, Indices, mark_members
 from fewround.mapped_arrays import MappedArrays, MappingCorruptionError
+from fewround.node import shield_operation
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.hash_samples import HashSettings, add_rate_margin
 from fewround.store.changelog import NO_BLOCKS
@@ -126,12 +127,12 @@ class HashIndexCache:
             excess = _COMMIT_RATE_EXCESS if state.index.runs else 1
             return state.truncate(add_rate_margin(maximum_hash), excess)
 
-        return await asyncio.shield(self._run_update(dataset, load_state))
+        return await shield_operation(self._run_update(dataset, load_state))
 
     async def add_samples(
         self, dataset: str, state: SnapshotIndex, added: HashIndex
     ) -> SnapshotIndex:
-        return await asyncio.shield(self._run_update(dataset, lambda _: state.add_samples(added)))
+        return await shield_operation(self._run_update(dataset, lambda _: state.add_samples(added)))
 
     def record_commit(
         self, previous: SnapshotIndex, change: ComparedChange, added: HashIndex
@@ -172,8 +173,8 @@ class HashIndexCache:
                 await asyncio.to_thread(save_index, self._directory / dataset, index, runs)
 
         try:
-            await asyncio.shield(self._run_update(dataset, update_state))
-            await asyncio.shield(write_files())
+            await shield_operation(self._run_update(dataset, update_state))
+            await shield_operation(write_files())
         except MappingCorruptionError:
             await self.discard_index(dataset)
 
