@@ -106,7 +106,7 @@ class ModelResult(RunTarget, frozen=True, kw_only=True):
     accepted_by: str | None = None  # the name of the acceptance's token, if it has one
     is_imported: bool = False  # the store has its document, but not its job
     is_expired: bool = False  # it is published, but the store no longer has its document
-    row_digest: str | None = None  # of the snapshot of an imported document
+    row_digest: str | None = None  # of the snapshot of an imported document of the same dataset
     byte_count: int = 0  # of its document
     recorded_at: float = 0.0  # Unix seconds
 

@@ -6,7 +6,7 @@ import pandas as pd
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
-from fewround import DeliveryWriter
+from fewround import ClientError, DeliveryWriter
 from tests.support.cluster import run_cluster, wait_until
 from tests.support.runs import FORMULA, Portfolio, assert_is_pooled_fit, create_rows
 
@@ -359,6 +359,23 @@ def test_import_does_not_publish_a_held_result(portfolio, held_job_id):
     portfolio.cluster.run_command(*words, exit_code=3)
     assert portfolio.client.import_nights(name, path.parent)[0]["status"] == "held"
     portfolio.run_delivery("3", create_later_rows(3), exit_code=3)
+
+
+def test_results_of_another_dataset_end_no_hold(cluster, portfolio, held_job_id, tmp_path):
+    (tmp_path / "other").mkdir()
+    other = Portfolio(cluster, tmp_path / "other")
+    other.create_model("a")
+    for night in ("1", "2"):
+        other.run_delivery(night, create_rows(10 + int(night), 60_000))
+    directory = other.get_path("2").parent
+    with pytest.raises(ClientError, match="would replace the held result"):
+        portfolio.client.import_nights(portfolio.get_name("a"), directory, allow_other_model=True)
+    other.run_delivery("9", create_rows(19))
+    portfolio.create_model("b")
+    portfolio.client.import_nights(portfolio.get_name("b"), directory, allow_other_model=True)
+    assert portfolio.client.get_model(portfolio.get_name("b"))["published"]["delivery"] == "9"
+    results = portfolio.run_delivery("3", create_later_rows(3), exit_code=3)
+    assert [list_held_names(results[name]) for name in "ab"] == [["2"], ["2"]]
 
 
 def test_removal_by_id_after_a_revert_names_the_restored_block(portfolio):

@@ -23,9 +23,9 @@ _UNKNOWN_VERSION = 0  # no model has it, so the next run fits anew
 
 
 def create_imported_result(
-    model: ModelRecord, dataset: DatasetRecord, night: ResultImport
+    model: ModelRecord, dataset: DatasetRecord, night: ResultImport, existing: ModelResult | None
 ) -> tuple[ModelResult, RefitChanges | None]:
-    """Return the night's result, and the changes that its fit has."""
+    """Return the night's result, and the changes that its fit has. It replaces `existing`."""
     if night.content is None:
         delivery = dataset.deliveries.get(night.commit or "")
         snapshot = delivery.snapshot if delivery else night.commit or ""
@@ -40,6 +40,15 @@ def create_imported_result(
     fit = _decode_fit(night.night, night.content)
     if not night.allow_other_model:
         _check_subject(night.night, fit, model)
+    # Another dataset's delivery of the same name is unrelated, so its result settles no hold.
+    is_same_dataset = fit.manifest.dataset == dataset.name
+    if existing and existing.hold and not is_same_dataset:
+        raise ApiError(
+            "conflict",
+            f"The result of night {night.night!r} is of dataset {fit.manifest.dataset!r}, and would"
+            f" replace the held result of that name in {dataset.name!r}. Move its file out of the"
+            " directory.",
+        )
     target = create_imported_target(dataset, fit.manifest.snapshot, night.delivery)
     result = create_result(
         model,
@@ -48,7 +57,7 @@ def create_imported_result(
         status="published" if night.is_published else "held",
         job_id=fit.job_id,
         message=None if night.is_published else "The store lacks the snapshot of this result.",
-        row_digest=compute_row_digest(fit.manifest),
+        row_digest=compute_row_digest(fit.manifest) if is_same_dataset else None,
         is_imported=True,
     )
     return result, fit.changes

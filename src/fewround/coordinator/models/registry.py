@@ -142,7 +142,9 @@ class ModelRegistry:
             if existing and (existing.status == "published" or not night.is_published):
                 return existing
             dataset = self._repository.datasets[model.dataset]
-            result, changes = await asyncio.to_thread(create_imported_result, model, dataset, night)
+            result, changes = await asyncio.to_thread(
+                create_imported_result, model, dataset, night, existing
+            )
             for other in records.list_results(self._repository, name):
                 if (other.job_id, other.status) == (result.job_id, "held"):
                     return other  # `run --output` may have written it; only an acceptance publishes
