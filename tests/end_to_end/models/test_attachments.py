@@ -150,6 +150,11 @@ def test_registered_models_are_refitted_after_restarts(cluster, fit_path, direct
     )
 
 
+def write_published_fit(cluster, name, path):
+    cluster.run_command("model", "show", name, "--output", path)
+    return path
+
+
 def get_previous_estimates(fit):
     return {shift.name: shift.previous for shift in fit.result.changes.shifts}
 
@@ -202,6 +207,59 @@ def test_night_that_a_changed_table_holds_names_the_table(cluster, directory, tm
     text = outcome.stdout + outcome.stderr
     assert "previous fit in: table zones." in text
     assert "undo it with `fewround model update`" in text
+
+
+@pytest.mark.parametrize(
+    ("name", "term", "new_term"),
+    [
+        ("text", "lookup(postcode, zones.zone)", None),
+        ("number", "lookup(postcode, zones.loading)", None),
+        ("product", "lookup(postcode, zones.loading):age", None),
+        ("offset", "age + offset(log(lookup(postcode, zones.loading)))", None),
+        ("default", "lookup(postcode, zones.zone)", "lookup(postcode, zones.zone, default='A')"),
+        ("inline", "lookup(age // 100, {0: 2}):age", "lookup(age // 100, {0: 2, 1: 1}):age"),
+    ],
+)
+def test_limits_judge_a_night_after_a_missing_key_is_added(
+    cluster, directory, name, term, new_term
+):
+    (path := directory / "data" / "north" / name).mkdir()
+    NIGHTS[0].to_parquet(path / "first.parquet")
+    cluster.client.create_dataset(name, 1)
+    model = {"exposure": "years"} | ({} if name == "inline" else {"tables": {"zones": ZONES}})
+    cluster.client.create_model(name, name, f"claims ~ {term}", **model)
+    cluster.client.run_models(name, delivery_name="1")
+    first = Fit.load(write_published_fit(cluster, name, path.parents[2] / "first.json"))
+    added = ZONES[:1].assign(postcode=ZONES.postcode.max() + ZONES.postcode.iloc[0])
+    row = NIGHTS[1][:1].assign(postcode=added.postcode.item(), age=100, years=1e-6, claims=0)
+    pd.concat([NIGHTS[1], row]).to_parquet(path / "second.parquet", index=False)
+    assert "add it" in cluster.run_command("run", name, "--name", "2", exit_code=3).stderr
+    if new_term:
+        cluster.client.update_model(name, formula=f"claims ~ {new_term}")
+    else:
+        cluster.client.update_model(name, tables={"zones": pd.concat([ZONES, added])})
+    cluster.client.run_models(name, delivery_name="2")
+    second = Fit.load(write_published_fit(cluster, name, path.parents[2] / "second.json"))
+    changes = second.result.changes
+    assert [limit.status for limit in changes.limits] == ["passed"] * 3
+    assert changes.new_blocks.expected == pytest.approx(first.predict(NIGHTS[1]).sum(), rel=1e-5)
+    assert changes.levels == []
+
+
+def test_added_key_does_not_hide_a_change_of_the_other_keys(cluster, directory):
+    (path := directory / "data" / "north" / "rolled").mkdir()
+    NIGHTS[0].to_parquet(path / "first.parquet")
+    cluster.client.create_dataset("rolled", 1)
+    cluster.client.commit_dataset("rolled")
+    fit_zones = partial(cluster.client.fit, "rolled", "claims ~ zone", terms=ZONE_TERMS)
+    first = fit_zones(tables={"zones": ZONES[ZONES.postcode.isin(NIGHTS[0].postcode)]})
+    NIGHTS[1].to_parquet(path / "second.parquet")
+    cluster.client.commit_dataset("rolled")
+    rolled = ZONES.assign(zone=np.roll(ZONES.zone, 1))
+    second = fit_zones(tables={"zones": rolled}, previous=first)
+    before, after = first.predict(NIGHTS[0]), second.predict(NIGHTS[0])
+    expected = np.sqrt(np.average(np.log(after / before) ** 2, weights=after))
+    assert second.result.changes.limits[1].value == pytest.approx(expected, rel=0.05)
 
 
 def test_result_of_another_dataset_or_response_is_not_imported(cluster, fit_path, tmp_path):

@@ -11,7 +11,7 @@ from fewround.columns.text import match_unicode_forms
 from fewround.limits import DEFAULT_MAX_DELIVERY_RATIO
 from fewround.model.design.column_types import adapt_column_types, add_column_types
 from fewround.model.design.design import Design, Factor, Input, create_unscaled_variable
-from fewround.model.design.rebinding import rebind_attachments
+from fewround.model.design.rebinding import complete_lookups, rebind_attachments
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.strata import find_intercept
 from fewround.model.design.wide_terms import convert_to_coefficients
@@ -93,8 +93,13 @@ def describe_changes(
     start = convert_any_start(current.design, previous)
     if _merges_earlier_levels(earlier.design, fit):
         inverse_root = None
+    saved_design = earlier.design
     if inverse_root is None:
         sums = yield from _sum_changes(earlier, current, start)
+        if sums.unscored_count:
+            earlier = replace(earlier, design=complete_lookups(saved_design, current.design))
+            if earlier.design != saved_design:
+                sums = yield from run_exchange("rate_change", RateChangeRequest(earlier, current))
     else:
         sums = _derive_change_sums(current.design, current.estimate - start, inverse_root)
         sums.actual, sums.expected = known.all_rows if known else (yield from _score_rows(earlier))
@@ -145,10 +150,10 @@ def describe_changes(
     if fit.model.mean_bounds:
         limits.append((yield from limit_column_means(current.design, new_blocks)))
     return RefitChanges(
-        shifts=_list_shifts(previous, fit, earlier.design, current.design, start)
+        shifts=_list_shifts(previous, fit, saved_design, current.design, start)
         if has_same_link
         else [],
-        levels=list(_list_level_changes(earlier.design, current.design)),
+        levels=list(_list_level_changes(saved_design, current.design)),
         new_blocks=experience,
         rate_change=rate_change,
         max_rate_change=max_rate_change,

@@ -7,7 +7,8 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from fewround.model.design.saved import add_operand_ranges
+from fewround.model.design.rebinding import complete_lookups
+from fewround.model.design.saved import add_operand_ranges, load_model
 from fewround.passes.refit.deliveries import BlockTotals, DeliveryRequest
 from fewround.passes.refit.rate_changes import FittedModel
 from fewround.programs.refit.delivery_ratio import (
@@ -42,6 +43,8 @@ def score_parts(
     all_blocks = blocks
     blocks = heapq.nsmallest(_MAXIMUM_FILE_COUNT, blocks, key=lambda x: x.id)  # ids are hashes
     design, recent = add_operand_ranges(earlier.design, previous), previous.recent_deliveries
+    if len(design.variables) > len(earlier.design.variables) and previous.model != fit.model:
+        design = complete_lookups(design, load_model(fit)[0])
     design, columns = select_unit_columns(design)
     bounded_names = fit.model.mean_bounds or {}  # their declaration replaces the check
     columns = {index: name for index, name in columns.items() if name not in bounded_names}
