@@ -168,6 +168,17 @@ def test_graph_files_of_each_format_have_the_same_pairs(tmp_path):
         assert read_pair_file(str(tmp_path / name)) == [["01", "02"], ["02", "03"]]
 
 
+def test_comparison_lists_each_term_of_a_bym_model():
+    terms = {"own": "C(vehicle, credibility=50)", "area": "mrf(vehicle, graph=g, strength=20)"}
+    graphs = {"g": [(index, index + 1) for index in range(399)]}
+    first, second = (
+        fewround.fit(rows, "claims ~ own + area", terms=terms, graphs=graphs)
+        for rows in (ROWS[::2], ROWS[1::2])
+    )
+    shifts = {item["name"]: item["shift"] for item in first.compare(second)["coefficients"]}
+    assert shifts == pytest.approx(dict((second.params - first.params) / first.bse))
+
+
 def test_graph_frame_with_a_null_is_refused():
     pairs = pd.DataFrame({"first": [1, 2], "second": [2, None]})
     with pytest.raises(RefusalError, match="null label"):

@@ -39,7 +39,7 @@ from fewround.protocol.comparison import (
 )
 from fewround.protocol.results import FitResult, ManifestBlock
 from fewround.results.deviance_test import compare_holdouts, compute_deviance_test
-from fewround.results.merged_factors import merge_factors
+from fewround.results.merged_factors import find_graph_factors, merge_factors
 
 _CHANGE_KINDS = get_args(Change.__annotations__["kind"])
 # A variable's column, independent of its spelling: a multiplier and powers of expressions.
@@ -229,14 +229,14 @@ def _number_repeated_factors(design: Design, other: Design) -> Design:
     Factors with one expression can have other levels. They correspond by name, and then in order.
     """
     names = {(factor.name, factor.expression) for factor in other.factors}
-    level_sets: dict[Expression, dict[frozenset[Label], int]] = defaultdict(dict)
-    numbered = {}
+    level_sets: dict[object, dict[frozenset[Label], int]] = defaultdict(dict)
+    numbered, spatial = {}, {design.factors[index].name for index in find_graph_factors(design)}
     for factor in sorted(
         design.factors, key=lambda x: (0, x.name) if (x.name, x.expression) in names else (1, "")
     ):
-        indices = level_sets[factor.expression]
+        indices = level_sets[factor.expression, factor.name in spatial]
         index = indices.setdefault(frozenset(factor.levels), len(indices))
-        expression = Expression("factor", (factor.expression,), (index,))
+        expression = Expression("factor", (factor.expression,), (index, factor.name in spatial))
         numbered[factor.name] = msgspec.structs.replace(factor, expression=expression)
     return msgspec.structs.replace(design, factors=tuple(numbered[x.name] for x in design.factors))
 

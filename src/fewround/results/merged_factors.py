@@ -20,12 +20,14 @@ def merge_factors(design: Design, only_shrunk: bool = False) -> Design:
 
     Terms keep their order, and several cells may share a parameter. A merged factor has the name
     and the reference of its first member without credibility. With `only_shrunk`, the factors
-    of an input stay separate unless one of them is in a term with credibility.
+    of an input stay separate if none is in a term with credibility, or if one is that of `mrf`,
+    since the result has no standard error of its sum with another term.
     """
+    spatial = find_graph_factors(design) if only_shrunk else set()
     shrunk = {index for term in design.terms if term.credibility for index in term.factor_indices}
     groups = []
     for indices in _group_factors(design):
-        is_separate = only_shrunk and shrunk.isdisjoint(indices)
+        is_separate = only_shrunk and (shrunk.isdisjoint(indices) or spatial.intersection(indices))
         groups += [[index] for index in indices] if is_separate else [indices]
     if len(groups) == len(design.factors):
         return design
@@ -52,6 +54,10 @@ def merge_factors(design: Design, only_shrunk: bool = False) -> Design:
         return replace(term, factor_indices=tuple(axes), parameter_indices=parameter_indices)
 
     return replace(design, factors=tuple(factors), terms=tuple(map(convert_term, design.terms)))
+
+
+def find_graph_factors(design: Design) -> set[int]:
+    return {term.factor_indices[0] for term in design.terms if term.wide and term.wide.graph}
 
 
 def _group_factors(design: Design) -> list[list[int]]:
