@@ -144,3 +144,19 @@ def test_solutions_converge_although_islands_give_the_constraint_a_multiplier(ot
     fit = fewround.fit(rows, f"{response} ~ {terms}", graphs={"grid": pairs}, **options)
     check_against_pooled_fit(fit, rows)
     assert verify_on_frame(fit, rows) == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="heavy single rows are not in the preconditioner"
+)
+def test_very_unequal_exposures_need_at_most_three_times_the_exchanges():
+    def count_exchanges(deviation):
+        rows, generator = create_sparse_rows(1500, (300, 300), (0, 0)), np.random.default_rng(0)
+        effects = generator.normal(0, 0.5, (2, 300))
+        rows["exposure"] = generator.lognormal(0, deviation, len(rows))
+        rates = np.exp(effects[0, rows.postcode] + effects[1, rows.vehicle])
+        rows["claims"] = generator.poisson(rows.exposure * rates)
+        fit = fewround.fit(rows, f"claims ~ {TERMS}", exposure="exposure")
+        return len(fit.result.manifest.exchanges)
+
+    assert count_exchanges(2.5) <= 3 * count_exchanges(0.5)
