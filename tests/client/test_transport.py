@@ -4,6 +4,7 @@ import ctypes
 import json
 import socket
 import struct
+import subprocess
 import sys
 import threading
 import time
@@ -38,6 +39,33 @@ def test_request_goes_only_to_the_leader(tmp_path, closed_url):
         assert Client(write_configuration(tmp_path, *urls)).get_status() == {}
         assert leader.requests == [("GET", "/v1/status", None)]
     assert paused.requests == standby.requests == []
+
+
+@pytest.mark.parametrize("scheme", ["http", "https"])
+def test_no_probe_is_pending_when_the_process_exits(tmp_path, scheme):
+    """A thread in OpenSSL can crash the exit. The handler that is registered first runs last."""
+    program = """
+import atexit, sys, threading
+from fewround import Client
+from fewround.client import endpoint
+endpoint.CONNECT_TIMEOUT_SECONDS = endpoint.PENDING_INTERVAL_SECONDS = 600
+atexit.register(lambda: print(threading.active_count()))
+Client(sys.argv[1]).get_status()
+"""
+    with socket.create_server(("127.0.0.1", 0)) as silent, run_stub() as leader:
+        url = f"{scheme}://127.0.0.1:{silent.getsockname()[1]}"
+        command = [sys.executable, "-c", program, write_configuration(tmp_path, url, leader.url)]
+        leader.running.clear()
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                silent.settimeout(60)
+                with silent.accept()[0] as stream:
+                    assert stream.recv(1)
+                    leader.running.set()
+                    assert process.communicate(timeout=60)[0] == "1\n"
+            finally:
+                process.kill()
+    assert process.returncode == 0
 
 
 def test_submission_to_a_leader_that_pauses_is_repeated_with_the_same_key(tmp_path):

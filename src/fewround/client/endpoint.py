@@ -49,18 +49,25 @@ class Endpoint:
         body: bytes,
         on_pending: Callable[[], None],
         stall_timeout: float = STALL_TIMEOUT_SECONDS,
+        on_connected: Callable[[socket.socket], None] = lambda _: None,
     ) -> tuple[int, bytes]:
         """Return the status code and the body of the response, or raise `OSError`.
 
         `path` must be percent-encoded, and `token` printable ASCII. `on_pending` is called every
-        `PENDING_INTERVAL_SECONDS`, and may raise to abort.
+        `PENDING_INTERVAL_SECONDS`, and may raise to abort. So may `on_connected`, which gets the
+        stream before any use of TLS.
         """
         headers = {"Content-Type": "application/json"}
         headers |= {"Authorization": f"Bearer {token}"} if token else {}
-        stream = self._take_idle_stream() or self._open_connection()
+        idle_stream = self._take_idle_stream()
+        stream = idle_stream or self._open_connection()
         connection = HTTPConnection(self._host, self._port)
-        connection.sock = _PendingSocket(stream, on_pending, stall_timeout)
         try:
+            on_connected(stream)
+            if self._context is not None and idle_stream is None:
+                host = self._host.encode("ascii")
+                stream = self._context.wrap_socket(stream, server_hostname=host)
+            connection.sock = _PendingSocket(stream, on_pending, stall_timeout)
             connection.request(method, path, body, headers)
             response = connection.getresponse()
             content = response.read()
@@ -96,9 +103,7 @@ class Endpoint:
         stream = socket.create_connection((host, self._port), CONNECT_TIMEOUT_SECONDS)  # type: ignore[arg-type]
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         enable_keepalive(stream)
-        if self._context is None:
-            return stream
-        return self._context.wrap_socket(stream, server_hostname=host)
+        return stream
 
 
 class _PendingSocket(io.RawIOBase):

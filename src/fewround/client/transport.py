@@ -1,6 +1,7 @@
 """Sends requests to the leader, through restarts, pauses and changes of leader."""
 
 import json
+import socket
 import time
 from collections.abc import Callable, Sequence
 
@@ -129,6 +130,8 @@ class Transport:
         import threading  # a command with one responsive coordinator never searches
         from queue import Empty, SimpleQueue
 
+        from fewround.client.probe_streams import track_probe_stream
+
         leaders: SimpleQueue[Endpoint] = SimpleQueue()
         has_ended = threading.Event()
 
@@ -136,8 +139,12 @@ class Transport:
             if has_ended.is_set():
                 raise TimeoutError  # this closes the connection, which cancels the probe
 
+        def send_probe(endpoint: Endpoint) -> bool:
+            with track_probe_stream(check_search) as register_stream:
+                return self._probe_endpoint(endpoint, check_search, register_stream)
+
         def repeat_probe(endpoint: Endpoint) -> None:
-            while not self._probe_endpoint(endpoint, check_search):
+            while not send_probe(endpoint):
                 if has_ended.wait(compute_backoff(outage.started_at, PROBE_INTERVAL_SECONDS)):
                     return
             leaders.put(endpoint)
@@ -151,10 +158,17 @@ class Transport:
         finally:
             has_ended.set()
 
-    def _probe_endpoint(self, endpoint: Endpoint, on_pending: Callable[[], None]) -> bool:
+    def _probe_endpoint(
+        self,
+        endpoint: Endpoint,
+        on_pending: Callable[[], None],
+        on_connected: Callable[[socket.socket], None],
+    ) -> bool:
         """Return whether `endpoint` is the leader."""
         try:
-            status_code, content = endpoint.send_request("GET", "/readyz", "", b"", on_pending)
+            status_code, content = endpoint.send_request(
+                "GET", "/readyz", "", b"", on_pending, on_connected=on_connected
+            )
         except OSError as error:
             self._problems[endpoint.url] = describe_connection_error(error)
             return False
