@@ -230,7 +230,8 @@ def fit_pooled(fit, frame):
 
     def invert_information(information):
         hessian = (matrix.T @ (matrix * (weights * information)[:, None])).toarray() + penalty
-        inverse = linalg.inv(hessian + constraints @ constraints.T, assume_a="pos")
+        factor = linalg.cho_factor(hessian + constraints @ constraints.T)
+        inverse = linalg.cho_solve(factor, np.eye(len(hessian)))
         solved = inverse @ constraints
         return inverse - solved @ np.linalg.solve(constraints.T @ solved, solved.T)
 
