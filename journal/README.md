@@ -132,6 +132,7 @@ describes the present product. Add each new entry to this index, and mark the en
 |---|---|
 | [The coordinator's design](coordinator.md) | Current |
 | [Three exchanges for a loaded fit, and two for a night](three-exchanges.md) | Current |
+| [Two exchanges for a large fit of segments](two-exchanges.md) | Current |
 | [Moving cached rows to faster workers](assignment.md) | Current |
 | [Blocks by integer index, and checkpoints](block-indices.md) | Current |
 | [A plan that changes by its difference](incremental-plan.md) | Superseded by [Blocks by integer index, and checkpoints](block-indices.md) |

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from typing import Any
 
@@ -71,6 +72,9 @@ def _read_rows(
         return read_files(source, cache)
     if isinstance(request, SampleRequest) and request.sampling:
         if sample := cache.load_segment_sample(source, request.design, request.sampling):
+            if request.sampling.has_exact_score:
+                find = partial(cache.find_exact_scores, source, request.design, request.sampling)
+                sample = replace(sample, find_exact_scores=find)
             request.add_sample(result := request.create_result(), sample, source.check_interrupt)
             aggregates = [pack_result(result)]
             if request.reads_all_rows or request.thinned_share:

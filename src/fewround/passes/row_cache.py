@@ -14,8 +14,16 @@ from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder, compute_row_limit, has_large_slices, slice_batch
 from fewround.model.design.selection import restrict_column_types
 from fewround.passes.contract import split_rows
+from fewround.passes.exact_scores import find_exact_scores
 from fewround.passes.pilot.drawn_rows import compute_seed
-from fewround.passes.pilot.sampling import Sample, Sampler, Sampling, WeightedBatch, join_samples
+from fewround.passes.pilot.sampling import (
+    ExactScores,
+    Sample,
+    Sampler,
+    Sampling,
+    WeightedBatch,
+    join_samples,
+)
 from fewround.passes.pilot.thinning import iterate_runs
 from fewround.passes.segment_sample import can_sample_segment, draw_segment_sample
 from fewround.passes.shared_cache import SharedCache, compute_key
@@ -78,6 +86,14 @@ class RowCache:
             sample = join_samples(sample, other_sample)
         self._segment_sample = key, sample
         return sample
+
+    def find_exact_scores(
+        self, source: RowSource, design: Design, sampling: Sampling
+    ) -> ExactScores | None:
+        def load_sample(rows: RowSource) -> Sample:
+            return self.get_part_cache(rows).load_sample(rows, design, sampling)
+
+        return find_exact_scores(source, design, sampling, load_sample)
 
     def iterate_batches(
         self, source: RowSource, column_names: Sequence[str], merges_blocks: bool = True

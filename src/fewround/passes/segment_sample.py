@@ -4,6 +4,7 @@ A segment's merged rows stand for all rows, as if none had a claim. So each samp
 twice: as it is, and without its claim at a negative weight. Their sum is an unbiased estimate.
 """
 
+import math
 from collections.abc import Callable, Sequence
 
 from fewround.model.design.design import Design
@@ -25,16 +26,19 @@ from fewround.passes.sparse_rows import (
     list_role_names,
 )
 from fewround.protocol.aggregate import unpack_result
-from fewround.segments.format import SPARSE_ROLES
+from fewround.segments.format import SPARSE_ROLES, Segment
 from fewround.segments.sampling import (
     count_sparse_rows,
     round_interval,
     sample_rows,
     sample_sparse_rows,
 )
+from fewround.segments.statistics import Mask
 
 _MAXIMUM_DRAWN_ROW_COUNT = 2**21  # before `where` selects any
 _MINIMUM_SELECTED_ROW_COUNT = 2**11  # of those; the files give a sample of any `where`
+# After an exact score, n drawn rows leave a variance of about 7 * parameters * events / n².
+_CORRECTED_SAMPLE_FACTOR = 256
 
 
 def can_sample_segment(design: Design, selection: SegmentSelection) -> bool:
@@ -66,25 +70,38 @@ def draw_segment_sample(
     sampler = Sampler(design, sampling, row_count)
     share = min(max(selected_count / sampling.segment_task_row_count, MINIMUM_SEGMENT_SHARE), 1.0)
     drawn_count = share * sampling.segment_row_count
+    event_count: float = sum(map(count_sparse_rows, (item.segment for item in selections), names))
+    event_count *= selected_count / sum(item.segment.row_count for item in selections)
+    product = sampling.has_exact_score * len(design.parameter_names) * event_count
     interval = max(
         min(sampling.interval, row_count / sampling.minimum_row_count),
-        selected_count / drawn_count,
+        selected_count / max(drawn_count, math.sqrt(_CORRECTED_SAMPLE_FACTOR * product)),
         drawn_interval,
         compute_minimum_interval(design, sampling, row_count),
     )
-    event_count: float = sum(map(count_sparse_rows, (item.segment for item in selections), names))
-    event_count *= selected_count / sum(item.segment.row_count for item in selections)
     event_interval = round_interval(min(event_count / drawn_count, interval))
 
     def add_rows(rows: CountedBatch, are_events: bool = False) -> None:
         for batch, encoded, intervals in iterate_encoded_rows(design, [rows]):
             sampler.add_drawn_batch(encoded, compute_seed(batch), intervals, are_events)
 
+    def add_separate_draws(segment: Segment, has_entry: Mask, names: Sequence[str]) -> None:
+        """A draw is stratified, so the errors of its random halves would be opposite."""
+        count = sampling.subsample_count
+        for index in range(count):
+            rows = sample_rows(
+                segment, has_entry, count * round_interval(interval), names, True, index
+            )
+            for _, encoded, intervals in iterate_encoded_rows(design, [rows] if rows else []):
+                sampler.add_subsample_batch(encoded, intervals / count, index)
+
     for selection, column_names in zip(selections, names, strict=True):
         check_interrupt()
         segment, is_selected = selection.segment, selection.is_selected
         has_entry = segment.select_entries(is_selected)
-        if rows := sample_rows(segment, has_entry, round_interval(interval), column_names):
+        if sampling.has_exact_score:
+            add_separate_draws(segment, has_entry, column_names)
+        elif rows := sample_rows(segment, has_entry, round_interval(interval), column_names):
             add_rows(rows)
         if list_role_names(segment, column_names, *SPARSE_ROLES) and (
             rows := sample_sparse_rows(segment, is_selected, event_interval, column_names)

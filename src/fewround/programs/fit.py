@@ -46,6 +46,7 @@ from fewround.programs.pilot.sampling_interval import (
     choose_quorum_share,
     choose_sampling,
     limit_segment_rows,
+    request_exact_score,
 )
 from fewround.programs.pilot.start import check_start
 from fewround.programs.pilot.summary import bind_objective
@@ -141,6 +142,8 @@ def _fit_terms(
     design = yield from check_cluster_column(design)
     design = yield from choose_groups(design, bound.totals, sampling, settings)
     has_fits = start is None and fits_in_summary(design, sampling, settings)
+    if has_fits and not is_wide:
+        sampling = request_exact_score(sampling, design)
     objective, summary, doubts = yield from bind_objective(
         design,
         bound.totals,

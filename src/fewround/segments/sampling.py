@@ -84,13 +84,15 @@ def sample_rows(
     interval: int,
     names: Sequence[str],
     is_boosted: bool = True,
+    draw_index: int = 0,
 ) -> SampledRows | None:
     """Return one in `interval` rows of the selected entries, or None if none is drawn.
 
     Their sparse columns have the default value. `is_boosted` adds rare and extreme rows.
+    Samples with another `draw_index` are independent.
     """
-    key = "slots", hash_mask(is_entry_selected), interval, is_boosted
-    compute = partial(_draw_slots, segment, is_entry_selected, interval, is_boosted)
+    key = "slots", hash_mask(is_entry_selected), interval, is_boosted, draw_index
+    compute = partial(_draw_slots, segment, is_entry_selected, interval, is_boosted, draw_index)
     draw = load_slot_derived(segment, key, compute)
     # A uniform sample is small, and its users ask for one column after another.
     key_names = [x for x in segment.plan.list_names("key") if x in names or not is_boosted]
@@ -171,11 +173,12 @@ def _list_boost_rules(segment: Segment, is_entry_selected: Mask) -> dict[str, Bo
 
 
 def _draw_slots(
-    segment: Segment, is_entry_selected: Mask, interval: int, is_boosted: bool
+    segment: Segment, is_entry_selected: Mask, interval: int, is_boosted: bool, draw_index: int
 ) -> _SlotDraw:
     """A candidate slot gives one in `step` of its rows, and a boosted one is always a candidate."""
     rules = _list_boost_rules(segment, is_entry_selected) if is_boosted and interval > 1 else {}
     generator = _create_generator(segment, interval, is_boosted)
+    generator = generator.spawn(draw_index)[-1] if draw_index else generator
     multiplicity = round_interval(segment.row_count / segment.merged_row_count)
     step = min(_CANDIDATE_FACTOR * multiplicity, interval) if multiplicity > 1 else 1
     draws = []

@@ -82,22 +82,23 @@ class LocalFitter:
     check_interrupt: Callable[[], None]
 
     def add_fits(
-        self, result: PilotResult, sample: Sample, compute_anchor: ComputeAnchor | None = None
-    ) -> None:
-        """Displacements are from `initial_estimate`, which is also the default anchor."""
+        self,
+        result: PilotResult,
+        sample: Sample,
+        compute_anchor: ComputeAnchor | None = None,
+        start: LocalFit | None = None,
+    ) -> LocalFit | None:
+        """Displacements are from `initial_estimate`, which is also the default anchor.
+
+        `start` replaces the evaluation at the anchor. Return the fit of the whole sample, if any.
+        """
         row_counts = np.array([x.batch.row_count if x else 0 for x in sample.subsamples])
-        # A sparse sample's noise is far larger than the error that a further pass would remove.
-        # Around a shared anchor, that error would exceed `BIAS_LIMIT` and cause a refinement.
-        sparsity = max(sample.row_count / max(int(row_counts.sum()), 1), 1) if compute_anchor else 1
-        limit, origin = sparsity * self.settings.decrement_limit, self.initial_estimate
-        fitter = replace(
-            self,
-            initial_estimate=compute_anchor(slice(None)) if compute_anchor else origin,
-            settings=structs.replace(self.settings, decrement_limit=limit),
-        )
-        start = fitter.evaluate_subsamples(sample.subsamples, fitter.initial_estimate)
+        fitter, origin = self, self.initial_estimate
+        if compute_anchor:
+            fitter = self._move_anchor(sample, compute_anchor(slice(None)))
+        start = start or fitter.evaluate_subsamples(sample.subsamples, fitter.initial_estimate)
         if start is None:
-            return
+            return None
         result.row_count, result.task_count = sample.row_count, 1
         result.sample_row_count = result.evaluated_row_count = int(row_counts.sum())
         for pairs in result.pairs[:-1]:
@@ -109,6 +110,21 @@ class LocalFitter:
                 result.fit_count += 1
                 result.unconverged_fit_count += not fit.is_converged
                 result.evaluated_row_count += int(counts.sum()) * (fit.pass_count - 1)
+        return tree[0][0]
+
+    def fit_sample(self, sample: Sample, anchor: FloatArray) -> LocalFit | None:
+        """Return one fit without sub-blocks, or None after an overflow."""
+        fitter = self._move_anchor(sample, anchor)
+        start = fitter.evaluate_subsamples(sample.subsamples, anchor)
+        return start and fitter._fit_subsamples(sample.subsamples, start, self.settings.ridge)
+
+    def _move_anchor(self, sample: Sample, anchor: FloatArray) -> "LocalFitter":
+        # A sparse sample's noise is far larger than the error that a further pass would remove.
+        # Around a shared anchor, that error would exceed `BIAS_LIMIT` and cause a refinement.
+        row_count = sum(item.batch.row_count for item in sample.subsamples if item)
+        limit = max(sample.row_count / max(row_count, 1), 1) * self.settings.decrement_limit
+        settings = structs.replace(self.settings, decrement_limit=limit)
+        return replace(self, initial_estimate=anchor, settings=settings)
 
     def fit_tree(
         self,
@@ -141,12 +157,14 @@ class LocalFitter:
     ) -> LocalFit | None:
         """Return the sums at `estimate`, or None if they overflow."""
         self.check_interrupt()
-        sums = [
-            compute_sums(self.design, self.family, estimate, [subsample.batch] if subsample else [])
-            for subsample in subsamples
-        ]
-        gradients = np.array([subsample_sums.gradient for subsample_sums in sums])
-        hessians = np.array([subsample_sums.hessian for subsample_sums in sums])
+        keys = [id(item and item.batch) for item in subsamples]  # corrected ones share a batch
+        sums = {
+            key: compute_sums(self.design, self.family, estimate, [item.batch] if item else [])
+            for key, item in dict(zip(keys, subsamples, strict=True)).items()
+        }
+        offsets = [item.score_offset if item else 0.0 for item in subsamples]
+        gradients = np.array([sums[x].gradient + y for x, y in zip(keys, offsets, strict=True)])
+        hessians = np.array([sums[key].hessian for key in keys])
         return (
             LocalFit(estimate, gradients, hessians) if are_finite([gradients, hessians]) else None
         )

@@ -51,6 +51,7 @@ class SampleSums:
     prior_weight_total: float = 0.0  # without the base
     # If it is positive, `class_grams[0]` may include rows that do not exist; see `segment_sample`.
     subtracted_event_count: int = 0
+    removed_interval_total: float = 0.0  # of W(k - 1), whose noise an exact score has removed
     offsets: Range = field(default_factory=Range)  # of the sample, with a log link
 
     @cached_property

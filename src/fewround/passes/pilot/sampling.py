@@ -65,6 +65,8 @@ class Sampling(Struct, frozen=True, kw_only=True):
     segment_row_count: int = 2**20  # about the most rows, and events, that a task draws of segments
     # A task with fewer selected rows draws that much less, but at least `MINIMUM_SEGMENT_SHARE`.
     segment_task_row_count: int = 1
+    # True corrects the summary's local fits by `ExactScores`, which needs a canonical link.
+    has_exact_score: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,6 +76,16 @@ class Subsample:
     batch: EncodedBatch  # its weights are already multiplied by `intervals`
     intervals: FloatArray  # inverse sampling probabilities; see `segment_sample` for their sign
     segments: RowIndices  # numbered across the task's batches; see `drawn_rows.SEGMENT_COUNT`
+    score_offset: FloatArray | float = 0.0  # a local fit adds it to the score of `batch`
+
+
+@dataclass(frozen=True, slots=True)
+class ExactScores:
+    """Sums of all of a task's rows that are in segments, and of a sample of the others."""
+
+    response_sums: FloatArray  # X'Wy of each of `Sampling.subsample_count` random sub-blocks
+    compute_score: Callable[[FloatArray], FloatArray]  # of all sub-blocks, at an estimate
+    sampled_share: float  # of the rows
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,6 +93,7 @@ class Sample:
     subsamples: list[Subsample | None]  # None for a subsample without rows
     row_count: int  # the selected rows from which it is drawn
     segment_row_count: int = 0  # those of them that are in segments
+    find_exact_scores: Callable[[], ExactScores | None] = lambda: None
 
 
 # Rows, and the factor of their sums.
@@ -216,6 +229,14 @@ class Sampler:
         arguments = self._subsample_count, count, seed, count * are_events
         drawn = assign_subsamples(indices, intervals, *arguments)
         self._add_part(BatchValues(self._cache, seed, batch), None, drawn)
+
+    def add_subsample_batch(self, batch: EncodedBatch, intervals: FloatArray, index: int) -> None:
+        """Add every row of `batch` to subsample `index`."""
+        count = batch.row_count
+        starts = tuple(count * (item > index) for item in range(self._subsample_count + 1))
+        indices, segments = np.arange(count, dtype=np.uint32), np.zeros(count, np.uint8)
+        drawn = DrawnRows(indices, starts, starts[1:], intervals, segments)
+        self._add_part(BatchValues(self._cache, index, batch), None, drawn)
 
     def create_sample(self) -> Sample:
         parts = self._parts

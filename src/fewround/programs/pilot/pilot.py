@@ -77,7 +77,8 @@ def find_pilot(objective: Objective, summary: Summary, settings: Settings) -> St
     if settings.has_local_fits:
         anchor_count = local.sums.task_count if local else 0
         local = local or (yield from run_local_fits(objective, sampling, settings, estimate))
-        noise = PilotNoise(local.sums.row_count / sampling.pooled_row_count, anchor_count)
+        share = summary.measure_sampling_share(objective.bounds) if anchor_count else 1.0
+        noise = PilotNoise(local.sums.row_count / sampling.pooled_row_count, anchor_count, share)
         estimate, bias = local.estimate, local.bias
         names = names if local.is_sparse and bias >= bias_limit else []
         chord = create_chord(objective, sampling, local.sums)

@@ -10,6 +10,7 @@ from msgspec import structs
 from fewround.model.design.design import Design
 from fewround.model.design.penalty import is_penalized
 from fewround.model.design.predictor_bounds import PredictorBounds
+from fewround.model.families.families import get_family
 from fewround.passes.pilot.sampling import Sampling, compute_whole_event_share
 from fewround.passes.pilot.settings import Settings
 from fewround.programs.newton.accuracy import MAXIMUM_LOG_ERROR
@@ -28,6 +29,8 @@ _MAXIMUM_INTERVAL = 128
 _SEGMENT_ROW_COUNT, _SEGMENT_ROWS_PER_PARAMETER = 2**16, 512
 # Smaller tasks share one such sample: its cost would exceed what it can save of their first round.
 _SEGMENT_TASK_ROW_COUNT = 50_000_000
+# With fewer rows, the noise of the local fits themselves often costs a second round.
+_MINIMUM_EXACT_SCORE_ROW_COUNT = 5_000_000_000
 # A pooled sample of this many rows is enough to certify in the second round.
 _TWO_ROUND_SAMPLE_ROW_COUNT = 200_000
 # The variance of an unsampled pilot around the pooled estimate, in squared standard errors.
@@ -50,7 +53,15 @@ _DRAW_COUNT = 3
 def choose_quorum_share(sampling: Sampling) -> float:
     """Return the summary's. If no partial score may follow, few of its rows can be missing."""
     is_final = sampling.interval <= round(_compute_one_round_interval(sampling.pooled_row_count))
-    return 1 / (1 + _PILOT_VARIANCE) if is_final else QUORUM_SHARE
+    return 1 / (1 + _PILOT_VARIANCE) if is_final or sampling.has_exact_score else QUORUM_SHARE
+
+
+def request_exact_score(sampling: Sampling, design: Design) -> Sampling:
+    """Have the summary of segments sum their score, if a round can then follow it at once."""
+    family = get_family(design.specification)
+    has_score = family.is_canonical and family.curvature_rate > 0
+    is_large = sampling.pooled_row_count >= _MINIMUM_EXACT_SCORE_ROW_COUNT
+    return structs.replace(sampling, has_exact_score=has_score and is_large)
 
 
 def choose_sampling(settings: Settings, row_count: int) -> Sampling:
@@ -100,6 +111,7 @@ class PilotNoise:
 
     covered_share: float = 1.0  # of the rows
     anchor_count: int = 0  # of the tasks that had their own anchor
+    sampling_share: float = 1.0  # of the sample's variance, which their exact scores have left
 
     @property
     def variance(self) -> float:
@@ -192,6 +204,7 @@ class _SamplingErrors:
         self._generator = np.random.default_rng(0)
         event_share = min(summary.class_counts) / summary.sampling.pooled_row_count
         self._score_variance = (interval - 1) * min(information_spread * event_share, 1.0)
+        self._score_variance *= noise.sampling_share
         # The relative variance of the sample's total information.
         self._total_variance = (
             (interval - 1) * information_spread / summary.sampling.pooled_row_count

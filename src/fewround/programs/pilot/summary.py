@@ -56,6 +56,11 @@ class Summary(SampleSums):
         scores = gram @ estimate / total
         return float(estimate @ scores - (bounds.constant @ scores) ** 2)
 
+    def measure_sampling_share(self, bounds: PredictorBounds) -> float:
+        """Return the share of the sample's variance that the tasks' exact scores have left."""
+        total = float(self.interval_sums @ bounds.constant)
+        return 1 - self.removed_interval_total / total if self.removed_interval_total else 1.0
+
     def measure_interval(self, bounds: PredictorBounds) -> int:
         """Return the mean interval, which segments or a task's memory may have raised."""
         interval = int(1 + self.interval_sums @ bounds.constant / self.weight_total)
