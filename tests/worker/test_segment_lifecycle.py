@@ -22,7 +22,7 @@ from fewround.segments.builder import SegmentBuilder
 from fewround.segments.format import Part
 from fewround.segments.sparse import SparseTableWriter
 from fewround.worker import segment_packer
-from fewround.worker.segments import cache, groups, residency, task_memory, usage
+from fewround.worker.segments import cache, compaction, groups, residency, task_memory, usage
 from tests.support.segment_workers import (
     FORMULA,
     ROW_COUNT,
@@ -81,6 +81,7 @@ async def test_every_row_counts_once_in_random_histories(
     create_worker, monkeypatch, seed, core_count
 ):
     monkeypatch.setattr(groups, "TARGET_ROW_COUNT", 2 * ROW_COUNT if seed % 2 else 2**24)
+    monkeypatch.setattr(compaction, "_JOIN_BYTES_PER_SLOT", 2**30 if seed > 1 else 100)
     generator, worker = random.Random(seed), create_worker(core_count=core_count)
     keys = [(cohort, month) for month in range(3) for cohort in range(3)]
     current = dict(zip(keys, await commit_months(worker, range(3), range(3)), strict=True))

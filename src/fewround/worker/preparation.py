@@ -163,14 +163,11 @@ class Preparation:
             (self._prepare_replicas, [*used, *message.requests]),
         ):
             async with self._model_lock:  # the own rows of other waiting models precede replicas
-                is_replica = prepare == self._prepare_replicas
-                ranges = (
-                    self._segments.get_dataset(dataset).list_replica_ranges()
-                    if is_replica
-                    else tuple(own)
-                )
                 template = Task(_TOKEN, 0, _REGISTERED_RANK, dataset, (), Raw())
-                await self._segments.pack_rows_now(dataset, ranges, template, is_replica=is_replica)
+                if prepare == self._prepare_replicas:
+                    await self._segments.pack_model_replicas(dataset, template)
+                else:
+                    await self._segments.pack_rows_now(dataset, tuple(own), template)
                 for request in requests:
                     await prepare(dataset, request, own, _REGISTERED_RANK)
 

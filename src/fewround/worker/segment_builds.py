@@ -237,13 +237,15 @@ class DatasetSegments:
 
     async def _remove_unneeded_segments(self) -> None:
         """Keep those that recent jobs would choose, and those that mostly have other held rows."""
-        records, job_ranges = self.list_records(), set(self.usage.job_ranges)
+        records, job_ranges = self.list_records(), dict.fromkeys(reversed(self.usage.job_ranges))
         recent_ids = {rows[0] for ranges in job_ranges for rows in ranges}
         others = {rows for item in records for rows in item.sources if rows[0] not in recent_ids}
         needed_ids = set[str]()
-        for request in map(self.create_request, {False, bool(self.usage.costly_names)}):
-            for ranges in job_ranges:
-                needed_ids.update(item.record.id for item in self._list_useful(ranges, request))
+        for request in map(self.create_request, sorted({False, bool(self.usage.costly_names)})):
+            for ranges in job_ranges:  # a join replaces its segments for earlier snapshots too
+                held = self.list_held_ranges(ranges)
+                if self._choose_segments(held, request, needed_ids)[1]:
+                    needed_ids.update(item.record.id for item in self._list_useful(held, request))
             for choice in self._list_useful(sorted(others), request):
                 if 2 * count_rows(choice.ranges) >= count_rows(choice.record.sources):
                     needed_ids.add(choice.record.id)
@@ -256,13 +258,17 @@ class DatasetSegments:
         choices, others = self._choose_segments(self.list_held_ranges(ranges), request)
         return choices + self._catalog.choose_segments(others)[0]
 
-    def _choose_segments(self, ranges: Ranges, request: PackRequest) -> tuple[list[Choice], Ranges]:
+    def _choose_segments(
+        self, ranges: Ranges, request: PackRequest, segment_ids: Set[str] | None = None
+    ) -> tuple[list[Choice], Ranges]:
         """A segment with costly columns counts only for a request that has them."""
         allows_costly = not self.usage.costly_names.isdisjoint(request.hints.list_names())
 
         def is_usable(record: SegmentRecord) -> bool:
-            return serves_hints(record, request.hints) and (
-                allows_costly or not self._is_costly(record)
+            return (
+                (segment_ids is None or record.id in segment_ids)
+                and serves_hints(record, request.hints)
+                and (allows_costly or not self._is_costly(record))
             )
 
         return self._catalog.choose_segments(ranges, is_usable)

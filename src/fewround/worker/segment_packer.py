@@ -27,6 +27,7 @@ from fewround.worker.segments.columns import (
     is_dense,
     is_packable,
 )
+from fewround.worker.segments.compaction import divide_join
 from fewround.worker.segments.files import BufferOutput, PackingError
 from fewround.worker.segments.groups import find_successive_periods, group_ranges
 from fewround.worker.segments.late_claims import (
@@ -66,7 +67,6 @@ class SegmentPacker:
         """`memory_bytes` limits a builder."""
         self.cache = cache
         self.memory_bytes = memory_bytes
-        self.row_bytes: dict[str, float] = {}  # by dataset: of the latest segment, per source row
         self._scratch: Scratch | None = None  # between the steps of a build
         self._scratch_time = 0.0
 
@@ -156,6 +156,9 @@ class _GroupWriter:
         """Add the rows that segments already have, without a decode. Return the other rows."""
         cache, rows, remaining = self._packer.cache, self._rows, RemainingRows(self._ranges)
         choices, _ = choose_segments(self._records, self._ranges)
+        if len(choices) > 1:
+            find_files = partial(rows.reader.find_files, rows.dataset)
+            choices = divide_join(choices, find_files, self._reserve_memory())
         with self._handle_failure():
             for choice in choices:
                 with rows.guard_disk():
@@ -238,8 +241,7 @@ class _GroupWriter:
         if self._current and self._current[0].row_count:
             (builder, new), dataset = self._current, self._rows.dataset
             builder.finish()
-            record = self._packer.cache.add_segment(new, dataset, self._request, self._list_digests)
-            self._packer.row_bytes[dataset] = record.byte_count / count_rows(record.sources)
+            self._packer.cache.add_segment(new, dataset, self._request, self._list_digests)
         self._current = None
 
     def _list_digests(self, record: SegmentRecord) -> list[SourceDigest | None]:
@@ -257,7 +259,9 @@ class _GroupWriter:
             if self._segment_count > _MAXIMUM_SEGMENT_COUNT:
                 raise PackingError("The files differ too often in their columns or types.")
             packer, request, rows = self._packer, self._request, self._rows
-            expected_bytes = self._remaining_count * packer.row_bytes.get(rows.dataset, 0.0)
+            # A night's unmerged rows take several times the bytes that they will in a join.
+            row_bytes = (item.byte_count / count_rows(item.sources) for item in self._records)
+            expected_bytes = self._remaining_count * min(row_bytes, default=0.0)
             new = packer.cache.create_segment(
                 expected_bytes, request.is_replica, rows.guard_disk, self._stack
             )

@@ -44,6 +44,8 @@ _CHECK_INTERVAL_SECONDS = 15.0  # between two checks for lost segments
 _BUILD_JOB_COUNT = 8
 _URGENT_RESPONSE_COUNT = 8
 _BORROWING_JOB_COUNT = 4  # likewise, for rows that may return to their owner
+_PROMPT_REPLICA_ROW_COUNT = 2**24  # for each core: a few nights' rows, which take two seconds
+_REPLICA_TIMEOUT_SECONDS = 600.0  # for which more rows than that wait for idle time
 
 
 class SegmentPlanner:
@@ -67,6 +69,7 @@ class SegmentPlanner:
         self._calls: dict[tuple[str, bool], asyncio.Task[None]] = {}  # by dataset and `is_replica`
         self._waiting_counts = Counter[str]()  # by dataset: the jobs since an update was submitted
         self._borrowing_jobs = LruCache[Ranges, set[str]](16)  # by the rows that they have decoded
+        self._replica_deadlines: dict[str, float] = {}  # by dataset
         self._erased_ids: set[str] = set()  # of the segments that wait for their rewrite
         self._build_lock = asyncio.Lock()  # of the builds that do not wait for idle time
         self._claims_lock = asyncio.Lock()  # so that the rounds of all models find the late claims
@@ -195,9 +198,27 @@ class SegmentPlanner:
         async with self._build_lock:
             request = segments.create_request(**options)
             if segments.list_missing_ranges(ranges := segments.list_held_ranges(ranges), request):
-                self._cancel_updates()
-                await segments.pack_missing_rows(ranges, request, template)
+                with self._suspend_updates():
+                    await segments.pack_missing_rows(ranges, request, template)
                 self._next_check_times[dataset] = 0.0
+
+    async def pack_model_replicas(self, dataset: str, template: Task) -> None:
+        """Pack a night's replicas at the rank of `template`. A long build must not block jobs."""
+        segments, now = self.get_dataset(dataset), time.monotonic()
+        ranges = segments.list_replica_ranges()
+        missing = segments.list_missing_ranges(ranges, segments.create_request(is_replica=True))
+        is_long = count_rows(missing) > _PROMPT_REPLICA_ROW_COUNT * self.catalog.core_count
+        deadline = self._replica_deadlines.pop(dataset, now + _REPLICA_TIMEOUT_SECONDS)
+        if is_long and now < deadline:
+            self._replica_deadlines[dataset] = deadline
+        else:
+            await self.pack_rows_now(
+                dataset,
+                ranges,
+                None if is_long else template,
+                is_replica=True,
+                is_concurrent=is_long,
+            )
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
         """Update the segments after each other job, unless that would find nothing to do."""
@@ -233,8 +254,8 @@ class SegmentPlanner:
         try:
             async with self._build_lock:
                 if record.id in {item.id for item in self.catalog.records}:
-                    self._cancel_updates()
-                    await self.get_dataset(record.dataset).erase_rows(record)
+                    with self._suspend_updates():
+                        await self.get_dataset(record.dataset).erase_rows(record)
         finally:
             self._erased_ids.discard(record.id)
 
@@ -299,12 +320,28 @@ class SegmentPlanner:
     def _is_updating(self, dataset: str) -> bool:
         return (dataset, False) in self._calls and not self._calls[dataset, False].done()
 
-    def _cancel_updates(self) -> None:
-        """Free the memory of a paused build for another one. The next job resubmits the work."""
+    @contextmanager
+    def _suspend_updates(self) -> Iterator[None]:
+        """Without their repetition, a worker that only runs nights would never join segments."""
+        datasets = self._cancel_updates()
+        yield
+        for dataset in datasets:
+            self._submit_update(dataset, False)
+
+    def _cancel_updates(self) -> set[str]:
+        """Free the memory of a paused build for another one, and return the datasets concerned.
+
+        The next job resubmits the work.
+        """
+        datasets = set[str]()
+        if self._resumed_call:  # it would later pack the same rows again
+            self._resumed_call.cancel()
         while self._calls:
             (dataset, _), call = self._calls.popitem()
             if call.cancel():
                 self._next_check_times[dataset] = 0.0
+                datasets.add(dataset)
+        return datasets
 
     async def _pack_replicas(self, dataset: str) -> None:
         """Pack the files that other workers read, so that a takeover need not decode them."""

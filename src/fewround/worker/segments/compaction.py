@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+import numpy as np
+
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.worker.segments.groups import (
     MAXIMUM_IMBALANCE,
@@ -14,6 +16,7 @@ from fewround.worker.segments.records import Choice, Ranges
 _MAXIMUM_COST_RATIO = 1.5  # the merged rows that a pass visits, divided by those that it needs
 _MAXIMUM_SMALL_COUNT = 8  # for each core, of the segments that are much smaller than the target
 _SMALL_SHARE = 1 / 8
+_JOIN_BYTES_PER_SLOT = 100  # of a builder's limit, so that its table holds all slots of a stage
 
 
 def list_fragmented_ranges(
@@ -47,3 +50,25 @@ def list_fragmented_ranges(
         if sum(costs) > _MAXIMUM_COST_RATIO * max(costs) or not fragmented.isdisjoint(series):
             fragmented.update(series)
     return tuple(rows for rows in indices if rows in fragmented)
+
+
+def divide_join(
+    choices: Sequence[Choice], find_files: FileFinder, memory_bytes: int
+) -> list[Choice]:
+    """Return `choices` in stages of whole series, whose slots a builder can merge in its memory."""
+    shares = {rows: item.record.merged_share for item in choices for rows in item.ranges}
+    stages: list[set[RowRange]] = []
+    free_count = 0.0
+    for series, _ in list_series(list(shares), find_files):
+        slot_count = sum(shares[rows] * (rows[2] - rows[1]) for rows in series)
+        if slot_count > free_count:
+            stages.append(set())
+            free_count = memory_bytes / _JOIN_BYTES_PER_SLOT
+        stages[-1].update(series)
+        free_count -= slot_count
+    return [
+        Choice(record, is_in_stage)
+        for stage in stages
+        for record, is_selected in choices
+        if (is_in_stage := is_selected & np.array([x in stage for x in record.sources])).any()
+    ]

@@ -1,0 +1,81 @@
+"""Builds that must neither repeat, nor block jobs, nor fail for an overestimate of their size."""
+
+import asyncio
+
+import pytest
+
+from fewround.protocol.messages import count_rows
+from fewround.segments import record_flow
+from fewround.worker import segment_planner
+from fewround.worker.segments import compaction
+from tests.support.blocks import DATASET
+from tests.support.segment_workers import ROW_COUNT, SegmentWorker
+from tests.support.stores import run_in_event_loop
+
+
+@run_in_event_loop
+async def test_job_that_packs_its_rows_ends_the_build_of_a_restart(tmp_path, monkeypatch):
+    worker = SegmentWorker(tmp_path, monkeypatch, disk_cache_bytes=0)
+    await worker.commit_rows(ranges := worker.write_months([0], range(4)))
+    await worker.run_job(ranges)
+    worker.planner._writer.shutdown()
+    worker.start_process()
+    entry, call = worker.engine._queue.add_entry((5, 0.0)), worker.planner.resume()
+    while len(worker.engine._queue._entries) < 2:  # until its build waits for the core
+        await asyncio.sleep(0.001)
+    worker.decoded_row_count = 0
+    template = worker.create_task(worker.create_request(), ranges)
+    await worker.planner.pack_rows_now(DATASET, ranges, template)
+    assert call.cancelled()
+    worker.engine._queue.release_entry(entry)
+    await worker.wait_for_idle_work()
+    assert worker.decoded_row_count < 2 * count_rows(ranges)
+    assert await worker.run_job(ranges) == 0
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("is_long", [False, True])
+async def test_long_build_of_a_models_replicas_waits_for_idle_time(tmp_path, monkeypatch, is_long):
+    monkeypatch.setattr(segment_planner, "_PROMPT_REPLICA_ROW_COUNT", (4 - is_long) * ROW_COUNT)
+    monkeypatch.setattr(segment_planner, "_REPLICA_TIMEOUT_SECONDS", 0.5)
+    worker = SegmentWorker(tmp_path, monkeypatch)
+    await worker.commit_rows(ranges := worker.write_months([0], range(4)))
+    await worker.run_job(ranges)
+    worker.write_months([1], range(4))
+    worker.engine._queue.add_entry((5, 0.0))  # the core is never idle
+    template = worker.create_task(worker.create_request(), ())
+    await worker.planner.pack_model_replicas(DATASET, template)
+    assert len(worker.records) == 2 - is_long
+    await asyncio.sleep(0.5 * is_long)
+    await worker.planner.pack_model_replicas(DATASET, template)
+    assert len(worker.records) == 2
+
+
+@run_in_event_loop
+async def test_new_months_merge_within_a_small_quota_and_a_small_table(tmp_path, monkeypatch):
+    worker, cohorts = SegmentWorker(tmp_path, monkeypatch), range(6)
+    await worker.commit_rows(ranges := worker.write_months(cohorts, range(6)))
+    await worker.run_job(ranges)
+    worker.settings["disk_cache_bytes"] = int(3.5 * worker.records[0].byte_count)
+    await worker.restart_process()
+    monkeypatch.setattr(record_flow.RecordFlow, "_compute_capacity", lambda _: 4 * ROW_COUNT)
+    monkeypatch.setattr(compaction, "_JOIN_BYTES_PER_SLOT", 2**30)
+    for month in (6, 7):
+        await worker.run_job(ranges := ranges + worker.write_months(cohorts, [month]))
+        (record,) = worker.records
+        assert not record.is_in_memory
+        assert record.merged_row_count <= 1.1 * len(cohorts) * ROW_COUNT
+        assert await worker.run_job(ranges) == 0
+
+
+@run_in_event_loop
+async def test_join_follows_the_build_that_has_cancelled_it(tmp_path, monkeypatch):
+    worker = SegmentWorker(tmp_path, monkeypatch)
+    await worker.commit_rows(ranges := worker.write_months([0], range(4)))
+    entry = worker.engine._queue.add_entry((5, 0.0))
+    await worker.run_job(ranges := ranges + worker.write_months([0], [4]), None, False)
+    template = worker.create_task(worker.create_request(), ranges)
+    await worker.planner.pack_rows_now(DATASET, ranges, template)
+    worker.engine._queue.release_entry(entry)
+    await worker.wait_for_idle_work()
+    assert [set(record.sources) for record in worker.records] == [set(ranges)]
