@@ -3,11 +3,11 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Coroutine, Mapping
 from contextlib import suppress
 from enum import IntEnum, auto
 from functools import partial
-from typing import Literal
+from typing import Any, Literal, TypeVar
 
 import structlog
 from msgspec.structs import replace
@@ -71,6 +71,8 @@ _PREPARATION_DELAY_SECONDS = 0.01  # the commit's response is sent first
 _STOP_TIMEOUT_SECONDS = 1.0  # for saving the jobs' replies
 RECONNECT_GRACE_SECONDS = 2 * MAXIMUM_RECONNECT_SECONDS
 
+_Result = TypeVar("_Result")
+
 logger = structlog.get_logger()
 
 
@@ -105,7 +107,7 @@ class Leader:
         self.driver.core.planner.inherit_plans(plans.planner)
         self._tasks = asyncio.TaskGroup()
         self.shared = self.driver.shared = SharedDatasets(
-            repository, self.driver, self._send_message, self._tasks.create_task, self.check_serving
+            repository, self.driver, self._send_message, self._create_task, self.check_serving
         )
         self.commit_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self.deferred_comparisons = DeferredComparisons(
@@ -114,14 +116,14 @@ class Leader:
         self.jobs = JobService(
             repository,
             self.driver,
-            self._tasks.create_task,
+            self._create_task,
             partial(run_commit, self),
             self.deferred_comparisons,
         )
         self.runs = RunService(
             repository,
             self.jobs,
-            self._tasks.create_task,
+            self._create_task,
             partial(run_commit, self),
             self.check_serving,
         )
@@ -207,9 +209,9 @@ class Leader:
         if not self._is_confirmed:
             self._access = Access.CURRENT
             logger.info("serving", worker_count=len(self._admitted))
-            self._tasks.create_task(self.repository.save_newer_node(""))
+            self._create_task(self.repository.save_newer_node(""))
             if self.workers.has_unsaved_zones:
-                self._tasks.create_task(self.workers.save_zones())
+                self._create_task(self.workers.save_zones())
             self.jobs.resume_jobs()
             self.runs.resume_runs()
 
@@ -264,7 +266,7 @@ class Leader:
             self.driver.handle_event(SnapshotCommitted(snapshot))
 
         if not self._is_ended:
-            self._tasks.create_task(prepare_plan())
+            self._create_task(prepare_plan())
 
     def describe_cluster(self) -> ClusterStatus:
         core = self.driver.core
@@ -319,6 +321,16 @@ class Leader:
     def _is_confirmed(self) -> bool:
         return self._access is Access.CURRENT
 
+    def _create_task(self, coroutine: Coroutine[Any, Any, _Result]) -> asyncio.Task[_Result]:
+        """Its failure closes `_tasks` at once, whereas `run` resumes in a later iteration."""
+
+        def record_failure(task: asyncio.Task[_Result]) -> None:
+            self._is_ended |= not task.cancelled() and task.exception() is not None
+
+        task = self._tasks.create_task(coroutine)
+        task.add_done_callback(record_failure)
+        return task
+
     async def _run_clock(self) -> None:
         tick_time = time.monotonic()
         while True:
@@ -349,7 +361,7 @@ class Leader:
             self.admission_count += 1
             self.members.record_connection(connection.name)
             if self.workers.record_zone(connection.name, registration.zone) and self.is_serving:
-                self._tasks.create_task(self.workers.save_zones())
+                self._create_task(self.workers.save_zones())
             # Workers get revisions only from a leader that serves.
             seen = registration.store_revision
             if seen and (followed := self._live_terms.get(seen.term_id)):
@@ -371,7 +383,7 @@ class Leader:
             return
         inventory = self.driver.core.get_locations(name).inventories.get(worker)
         if inventory and self.members.is_candidate(name, worker, inventory):
-            self._tasks.create_task(self.members.record_inventory(name, worker, inventory))
+            self._create_task(self.members.record_inventory(name, worker, inventory))
 
     def _record_own_ranges(self, worker: str, report: OwnRanges) -> None:
         """Once this leader has assigned rows, a worker that connects knows no better."""
@@ -381,7 +393,7 @@ class Leader:
     def _check_revision(self, store_revision: StoreRevision | None, node: str) -> None:
         if store_revision and self.repository.is_behind(store_revision):
             self._has_later_revision = True
-            self._tasks.create_task(self._record_later_revision(node))
+            self._create_task(self._record_later_revision(node))
 
     async def _record_later_revision(self, node: str) -> None:
         """Stop serving, or end this leadership if the revision is a later leader's."""
