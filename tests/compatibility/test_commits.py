@@ -57,14 +57,14 @@ def test_keys_become_names_in_commit_order(dataset):
     assert list_codes(outcome) == ["conflicting_delivery"]
     outcome = run_commit(dataset, "plain", disks, name="next", previous="m@3")
     assert (outcome.previous_snapshot, outcome.row_count) == (third, 300)
-    names = [record.name for record in dataset.open_repository().list_deliveries("plain")]
+    names = list(dataset.open_repository().datasets["plain"].deliveries)
     assert names[:2] + names[-2:] == ["m@1", "m@2", "committed", "next"]
 
 
 @pytest.mark.parametrize("key", ["m@2", "m@3"], ids=["committed", "unchanged"])
 def test_expiry_frees_an_earlier_key(dataset, key):
     dataset.run(dataset.open_repository().delete_commit_key("plain", key))
-    names = {record.name for record in dataset.open_repository().list_deliveries("plain")}
+    names = set(dataset.open_repository().datasets["plain"].deliveries)
     assert names == {"m@1", "m@2", "m@3", "unchanged", "committed"} - {key}
 
 

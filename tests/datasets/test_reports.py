@@ -48,7 +48,7 @@ def test_backlog_saves_every_name_and_one_snapshot(dataset):
     outcome = dataset.commit({"a": [RESTATED_X, Y]}, deliveries=(tuesday, monday))
     assert (outcome.delivery, outcome.superseded) == ("tue", ["mon"])
     repository = dataset.open_repository()
-    first, second = repository.list_deliveries("claims")
+    first, second = repository.datasets["claims"].deliveries.values()
     assert (first.name, first.is_superseded, second.is_superseded) == ("mon", True, False)
     assert sorted(first.added_ids.hex(" ", 16).split()) == sorted([X.block_id, Y.block_id])
     record = repository.datasets["claims"]

@@ -100,10 +100,6 @@ class DatasetRepository(JobRepository):
     def find_delivery(self, dataset: str, name: str) -> DeliveryRecord | None:
         return self._datasets[dataset].deliveries.get(name)
 
-    def list_deliveries(self, dataset: str) -> list[DeliveryRecord]:
-        """Return the named deliveries in commit order."""
-        return list(self._datasets[dataset].deliveries.values())
-
     @serialize_write
     async def add_members(self, name: str, workers: Set[str], *, is_new: bool = False) -> None:
         """With `is_new`, the added workers are also `new_members`."""
