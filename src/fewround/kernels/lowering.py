@@ -72,6 +72,9 @@ class BatchLowerer:
         self._design = design
         self._buffers: dict[object, FloatArray] = {}
         self._part_row_count = _PART_ROW_COUNT
+        # Looking up the splines of a surface in the shared caches takes milliseconds.
+        self._choices: _Choices | None = None
+        self._lowerings: dict[tuple[_Argument, ...], Lowering | None] = {(): None}
 
     def iterate_parts(self, batch: EncodedBatch) -> Iterator[tuple[Lowering | None, EncodedBatch]]:
         """Yield consecutive rows, with their lowering if any. The next part overwrites them."""
@@ -80,13 +83,16 @@ class BatchLowerer:
             return
         design = self._design
         key = design.terms, design.variables, tuple(len(item.levels) for item in design.factors)
-        choices = _list_choices(*key)
+        if self._choices is None:
+            self._choices = _list_choices(*key)
         if product_count := len(batch.variables.products):
             self._part_row_count = min(_PART_ROW_COUNT, _PRODUCT_VALUE_COUNT // product_count)
         for start in range(0, batch.row_count, self._part_row_count):
             rows = slice_rows(batch, start, self._part_row_count)
-            arguments, part = self._lower_part(rows, choices)
-            yield (_create_lowering(*key, arguments) if arguments else None), part
+            arguments, part = self._lower_part(rows, self._choices)
+            if arguments not in self._lowerings:
+                self._lowerings[arguments] = _create_lowering(*key, arguments)
+            yield self._lowerings[arguments], part
 
     def _lower_part(
         self, batch: EncodedBatch, choices: _Choices

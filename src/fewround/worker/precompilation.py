@@ -28,6 +28,7 @@ from fewround.kernels.compilation import (
 from fewround.kernels.level_sums import compile_level_sums
 from fewround.kernels.partition import compile_partition
 from fewround.kernels.sparse_factors import compile_sparse_factors
+from fewround.kernels.variances import compile_variance_products
 from fewround.node import limit_library_threads
 from fewround.passes.binding.quantiles import compile_quantiles
 from fewround.passes.histograms import compile_histograms
@@ -58,6 +59,7 @@ _STEPS = (
     compile_sketch,
     compile_impact_loops,
     compile_level_sums,
+    compile_variance_products,
     compile_sampling,
     compile_deliveries,
     compile_sparse_factors,

@@ -4,7 +4,6 @@ It is Σ w' (x'C x) x over the rows x, for the inverse C of H + S and the deriva
 information in its predictor.
 """
 
-import itertools
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -14,15 +13,14 @@ import numpy as np
 from fewround.columns.operations import get_float_values, get_values
 from fewround.kernels.lowering import BatchLowerer, Lowering
 from fewround.kernels.predictor import compute_predictor
+from fewround.kernels.variances import add_variance_products
 from fewround.model.design.design import Design, EncodedBatch, Term, find_parameter_indices
 from fewround.passes.contract import DesignRequest
 from fewround.passes.inference.dense_derivatives import evaluate_rows
 from fewround.protocol.aggregate import FloatArray
 
-_CHUNK_ROW_COUNT = 2**11
+_CHUNK_ROW_COUNT = 1000  # not a power of 2, whose columns would share the cache's sets
 _DIFFERENCE_STEP = 1e-4  # of the predictor
-# Of a row's predictor. Beyond it, as for a claim-free outlier, the linear term is unbounded below.
-_MAXIMUM_VARIANCE = 100.0
 
 
 @dataclass(slots=True)
@@ -72,41 +70,28 @@ def _sum_rows(
     design: Design, estimate: FloatArray, inverse: FloatArray, batch: EncodedBatch
 ) -> FloatArray:
     """`inverse` has a last row and column of zeros, for the cells without a parameter."""
-    from scipy.sparse import csr_array  # other models spare a worker its import
-
     size, slopes = len(inverse), _differentiate_information(design, estimate, batch)
     levels = [get_values(column).astype(np.intp) for column in batch.factors]
     dense_terms = [term for term in design.terms if not term.factor_indices]
     dense_indices = [term.parameter_indices[0] for term in dense_terms]
     columns = [_compute_values(design, term, batch) for term in dense_terms]
-    entries = [  # of each term with factors: every row's parameter and value
-        (
-            find_parameter_indices(design, term, [levels[i] for i in term.factor_indices]) % size,
-            _compute_values(design, term, batch),
+    terms = [term for term in design.terms if term.factor_indices]
+    shape = len(terms), batch.row_count
+    indices, values = np.empty(shape, np.uint32), np.empty(shape)
+    for position, term in enumerate(terms):
+        found = find_parameter_indices(design, term, [levels[i] for i in term.factor_indices])
+        indices[position] = np.where(found < 0, size - 1, found)
+        values[position] = _compute_values(design, term, batch)
+    border, sums = 2 * inverse.take(dense_indices, axis=1), np.zeros(size + len(columns))
+    block = inverse[np.ix_(dense_indices, dense_indices)]
+    for start in range(0, batch.row_count, _CHUNK_ROW_COUNT):
+        stop = min(start + _CHUNK_ROW_COUNT, batch.row_count)
+        matrix = np.array([column[start:stop] for column in columns]).reshape(-1, stop - start)
+        add_variance_products(
+            matrix, matrix.T @ block, indices, values, inverse, border, slopes, start, sums
         )
-        for term in design.terms
-        if term.factor_indices
-    ]
-    variances = np.zeros(batch.row_count)
-    for first, second in itertools.combinations_with_replacement(entries, 2):
-        products = inverse.take(first[0] * size + second[0]) * first[1] * second[1]
-        variances += products if first is second else 2 * products
-    border, gradient = 2 * inverse.take(dense_indices, axis=1), np.zeros(size)
-    block, shape = inverse[np.ix_(dense_indices, dense_indices)], (batch.row_count, len(entries))
-    indices, values = np.empty(shape, np.intp), np.empty(shape)
-    for position, entry in enumerate(entries):
-        indices[:, position], values[:, position] = entry
-    row_starts = np.arange(batch.row_count + 1) * len(entries)
-    indicators = csr_array((values.ravel(), indices.ravel(), row_starts), (batch.row_count, size))
-    for start in range(0, batch.row_count if columns else 0, _CHUNK_ROW_COUNT):
-        rows = slice(start, start + _CHUNK_ROW_COUNT)
-        matrix = np.array([column[rows] for column in columns]).T.copy()
-        products = matrix @ block
-        products += indicators[rows] @ border
-        variances[rows] += np.einsum("ij,ij->i", products, matrix)
-        variances[rows] *= variances[rows] < _MAXIMUM_VARIANCE
-        gradient[dense_indices] += slopes[rows] * variances[rows] @ matrix
-    return np.asarray(gradient + slopes * variances @ indicators)[:-1]
+    sums[dense_indices] += sums[size:]
+    return sums[: size - 1]
 
 
 def _differentiate_information(
