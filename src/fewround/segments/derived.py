@@ -19,7 +19,7 @@ _MAXIMUM_CAPACITY_BYTES = 3 * 2**24
 _CAPACITY_BYTES_PER_ROW = 64  # the sample of a small dataset has most of its rows
 _OBJECT_BYTES = 64
 
-_Name = TypeVar("_Name", str, None)
+_Name = TypeVar("_Name", str, bytes, None)
 _Value = TypeVar("_Value")
 
 _caches = WeakKeyDictionary[Segment | Entries, LruCache[Hashable, tuple[Any, int]]]()
@@ -37,8 +37,11 @@ def load_slot_derived(segment: Segment, key: Hashable, compute: Callable[[], _Va
 
 
 def load_slot_columns(
-    segment: Segment, key: Hashable, names: list[str], compute: Callable[[list[str]], list[_Value]]
-) -> dict[str, _Value]:
+    segment: Segment,
+    key: Hashable,
+    names: list[_Name],
+    compute: Callable[[list[_Name]], list[_Value]],
+) -> dict[_Name, _Value]:
     """Like `load_slot_derived`, for a value of each of `names`. One call computes all misses."""
     return _load_values(segment, segment.entries, key, names, compute)
 

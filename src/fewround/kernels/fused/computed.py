@@ -21,7 +21,7 @@ class ComputedColumn(NamedTuple):
     names: list[str]
     dtype: type
     compute: Callable[[Domain], NDArray[Any]]
-    # It determines the values in a part. Only the inputs of tables and of other models have one.
+    # It determines the values in a part. Only bytes, and the inputs of tables and models, have one.
     cache_key: Hashable | None = None
 
     def load_chunk(self, part: Part, first_slot: int, domain: Domain) -> NDArray[Any]:

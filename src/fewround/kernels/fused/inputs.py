@@ -111,7 +111,8 @@ class PartInputs:
         factor: Factor | None = None,
     ) -> ComputedColumn:
         names = list_columns(expression)
-        is_cached = reads_attachment(expression) and self._constants.keys().isdisjoint(names)
+        is_cached = dtype is np.uint8 or reads_attachment(expression)
+        is_cached &= self._constants.keys().isdisjoint(names)
         types = [item for item in self._design.roles.column_types if item[0] in names]
         key = (
             xxhash.xxh3_128_digest(encode_value((expression, factor, types))) if is_cached else None

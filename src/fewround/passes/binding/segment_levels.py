@@ -4,6 +4,7 @@ Any other input is evaluated on the merged rows of its own columns. After an err
 reads the files instead, so a refusal does not depend on segments. See journal/segment-pilot.md.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -48,7 +49,7 @@ from fewround.protocol.aggregate import (
 )
 from fewround.protocol.rows import Batch
 from fewround.segments.codes import repeat_row
-from fewround.segments.derived import hash_mask, load_derived, load_slot_derived
+from fewround.segments.derived import hash_mask, load_derived, load_slot_columns
 from fewround.segments.format import SPARSE_ROLES, SegmentHints
 from fewround.segments.reader import iterate_entry_rows
 from fewround.segments.sampling import sample_uniformly
@@ -102,13 +103,16 @@ class _SegmentBinder:
         inputs = structs.replace(self.request, roles=create_selection_roles(self.request.roles))
         keys, mask = list_entry_keys(inputs)[1:], hash_mask(self.selection.is_selected)
         key = list_entry_keys(self.request)[0], mask
-        entries = [roles_entry := load_derived(self._segment, key, self._summarize_roles)]
-        has_sparse_role = list_role_names(self._segment, inputs.list_columns(), *SPARSE_ROLES)
-        load = load_derived if has_sparse_role else load_slot_derived
-        for query_key, query in zip(keys, self.request.queries, strict=True):
-            compute = partial(self._summarize_query, query, roles_entry.selected_row_count)
-            entries.append(load(self._segment, (query_key, mask), compute))
-        return join_entries(entries)
+        roles_entry = load_derived(self._segment, key, self._summarize_roles)
+        assert not list_role_names(self._segment, inputs.list_columns(), *SPARSE_ROLES)
+        queries = dict(zip(keys, self.request.queries, strict=True))
+
+        def compute_entries(missing_keys: list[bytes]) -> list[LevelsResult]:
+            missing = [queries[item] for item in missing_keys]
+            return self._summarize_queries(missing, roles_entry.selected_row_count)
+
+        entries = load_slot_columns(self._segment, mask, list(queries), compute_entries)
+        return join_entries([roles_entry, *map(entries.__getitem__, keys)])
 
     def _summarize_required_rows(self, required_names: Sequence[str]) -> LevelsResult:
         """The other rows are excluded or have no weight, but their conditions must be valid."""
@@ -156,16 +160,33 @@ class _SegmentBinder:
             self._add_columns(result, names)
         return result
 
-    def _summarize_query(self, query: InputQuery, selected_row_count: int) -> LevelsResult:
-        is_read, roles = self._conditions
-        request = structs.replace(self.request, roles=roles, queries=(query,))
-        result = None if is_read.any() else request.create_result()
-        if not (result or roles.where or roles.multipliers):
-            result = self._summarize_values(query, is_read)
-        result = result or self._read_merged_rows(request, is_read)
-        if selected_row_count:  # also if all of them have a zero multiplier
-            self._add_columns(result, list_columns(query.input.expression))
-        return split_result(request, result)[1]
+    def _summarize_queries(
+        self, queries: Sequence[InputQuery], selected_row_count: int
+    ) -> list[LevelsResult]:
+        """Those that need the merged rows share a pass, unless other entry columns divide them."""
+        (is_read, roles), entries = self._conditions, dict[int, LevelsResult]()
+
+        def add_entries(indices: list[int], result: LevelsResult | None) -> None:
+            members = tuple(queries[index] for index in indices)
+            request = structs.replace(self.request, roles=roles, queries=members)
+            if not result:
+                read_rows = partial(self._read_merged_rows, request, is_read)
+                result = read_rows() if is_read.any() else request.create_result()
+            if selected_row_count:  # also if all of them have a zero multiplier
+                self._add_columns(result, list_columns(*(x.input.expression for x in members)))
+            entries.update(zip(indices, split_result(request, result)[1:], strict=True))
+
+        groups = defaultdict[tuple[str, ...], list[int]](list)  # by their entry columns
+        has_statistics = is_read.any() and not (roles.where or roles.multipliers)
+        for index, query in enumerate(queries):
+            if has_statistics and (result := self._summarize_values(query, is_read)):
+                add_entries([index], result)
+            else:
+                names = list_columns(query.input.expression)
+                groups[tuple(list_role_names(self._segment, names, "entry"))].append(index)
+        for indices in groups.values():
+            add_entries(indices, None)
+        return [entries[index] for index in range(len(queries))]
 
     def _summarize_values(self, query: InputQuery, is_entry_selected: Mask) -> LevelsResult | None:
         """Return the summary of `query` in the selected entries, or None if it needs their rows."""
