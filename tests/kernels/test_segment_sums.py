@@ -351,3 +351,14 @@ def test_sums_match_with_avx2():
     command = [sys.executable, "-m", "pytest", "-q", __file__, "-k", f"{selection} or each_family"]
     result = subprocess.run(command, env=os.environ | environment, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout
+
+
+def test_score_announces_the_kernel_of_the_first_round(frames, segment):
+    design = bind_tables("claims ~ cover + value + mileage", pd.concat(frames), **POISSON).design
+    estimate = draw_plausible_estimate(design)
+    get_kernel.cache_clear()
+    sum_segment(design, estimate, segment, with_hessian=False)
+    compiler.compile_expected_kernels()
+    miss_count = get_kernel.cache_info().misses
+    sum_segment(design, estimate, segment, null_intercept=-2.0)
+    assert get_kernel.cache_info().misses == miss_count

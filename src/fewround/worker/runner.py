@@ -17,6 +17,7 @@ import numpy as np
 import structlog
 
 from fewround.blocks.reading.reader import BlockReader, BlockUnavailableError
+from fewround.kernels.fused.compiler import EXPECTED_SHAPES, compile_expected_kernels
 from fewround.passes.contract import get_segment_hints
 from fewround.passes.execution import run_request
 from fewround.passes.inference.cluster_sketch import read_sketch_key
@@ -48,6 +49,7 @@ _RESERVATION_SECONDS = 0.2
 # a takeover, and once the job has ended, for a script's next job.
 _OPEN_JOB_QUIET_SECONDS = 2.0
 _QUIET_SECONDS = 0.3
+_REPLY_SECONDS = 0.005  # to send a reply before a compilation takes the interpreter lock
 _QUIET_RANK = (IDLE_RANK[0] - 1, 0.0)
 
 logger = structlog.get_logger()
@@ -142,6 +144,8 @@ class TaskRunner:
             loop = asyncio.get_running_loop()
             if isinstance(inspect_request(task.request), PackRequest):
                 loop.call_later(SCRATCH_SECONDS, self._packer.release_scratch)
+            if EXPECTED_SHAPES:
+                loop.call_later(_REPLY_SECONDS, self._executor.submit, compile_expected_kernels)
             if task.rank < _QUIET_RANK:
                 delay = self._queue.add_entry(_QUIET_RANK)
                 self._quiet_entries[task.token.job_id].append(delay)

@@ -2,6 +2,8 @@
 
 import functools
 import threading
+from collections import deque
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import llvmlite.binding as llvm
@@ -14,6 +16,8 @@ from fewround.kernels.fused.function import FUNCTION_NAME
 from fewround.kernels.fused.shape import Shape
 
 _LOCK = threading.Lock()  # a target machine is not thread-safe
+# The shapes of the rounds that will probably follow a score; see `compile_expected_kernels`.
+EXPECTED_SHAPES = deque[Shape](maxlen=8)
 
 
 class Kernel(NamedTuple):
@@ -34,6 +38,13 @@ def get_kernel(shape: Shape) -> Kernel:
         engine.add_object_file(llvm.ObjectFileRef.from_data(code))
         engine.finalize_object()
         return Kernel(engine.get_function_address(FUNCTION_NAME), engine)
+
+
+def compile_expected_kernels() -> None:
+    """A worker calls it after its reply, while the exchange waits for the other workers."""
+    with suppress(IndexError):  # another thread may take the last one
+        while True:
+            get_kernel(EXPECTED_SHAPES.popleft())
 
 
 def compile_shape(shape: Shape) -> bytes:

@@ -6,35 +6,43 @@ from typing import Any
 import numpy as np
 
 from fewround.kernels.fused.chunks import iterate_chunks
-from fewround.kernels.fused.compiler import get_kernel
+from fewround.kernels.fused.compiler import EXPECTED_SHAPES, get_kernel
 from fewround.kernels.fused.computed import ComputedColumn
 from fewround.kernels.fused.domains import Domain
 from fewround.kernels.fused.driver import add_slices, freeze_array
 from fewround.kernels.fused.function import count_tile_floats
 from fewround.kernels.fused.runs import FusedRun
-from fewround.kernels.fused.shape import DEVIANCE, EXPECTED, NULL_TERMS, NULL_WEIGHT, PEARSON
+from fewround.kernels.fused.shape import DEVIANCE, EXPECTED, NULL_TERMS, NULL_WEIGHT, PEARSON, Shape
 from fewround.kernels.fused.tables import RunTables
 from fewround.kernels.sums import NullSums, Sums, SumsOptions
 from fewround.kernels.tile import allocate_aligned
 from fewround.protocol.aggregate import FloatArray
 from fewround.segments.format import LANE_COUNT, Part
 
+_FIRST_ROUND_OPTIONS = SumsOptions(with_expected=True, null_intercept=0.0)
+
 
 class Execution:
     def __init__(self, run: FusedRun, estimate: FloatArray, options: SumsOptions) -> None:
         self._run, self._plan, self._estimate, self._options = run, run.plan, estimate, options
-        self._family, shape = run.plan.model.family, run.plan.shape
+        self._family = run.plan.model.family
+        self._shape = self._select_shape(options)
+        self._tables = RunTables(run.plan, self._shape, run.class_terms)
+
+    def _select_shape(self, options: SumsOptions) -> Shape:
+        shape = self._plan.shape
         # A null model that costs one addition is always summed, which saves a compilation.
         is_free = shape.has_null_weight and not shape.offset
-        self._shape = shape._replace(
+        return shape._replace(
             information_terms=shape.information_terms[: options.count_copies(self._family)],
             has_null_model=options.with_hessian and (is_free or options.null_intercept is not None),
         )
-        self._tables = RunTables(run.plan, self._shape, run.class_terms)
 
     def compute_sums(self, part: Part, check_interrupt: Callable[[], None]) -> Sums:
         """Return sums without a row count. They are not finite if a row has an unknown label."""
         self._add_part(part, check_interrupt)
+        if not self._options.with_hessian:
+            EXPECTED_SHAPES.append(self._select_shape(_FIRST_ROUND_OPTIONS))
         self._tables.collect_totals()
         return self._expand_sums()
 
