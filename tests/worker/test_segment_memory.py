@@ -1,5 +1,6 @@
 """What a worker keeps and reads when its segments and its builders exceed the cache."""
 
+import weakref
 from contextlib import nullcontext
 from unittest.mock import Mock
 
@@ -97,3 +98,13 @@ async def test_samples_read_a_part_five_times_however_many_columns_they_have(tmp
         assert list(sample_rows(segment, is_selected, 64, names).batch.columns) == names
     assert len(segment.parts) > 1 < len(names)
     assert sum(byte_counts) <= 5 * record.buffers[0].byte_count
+
+
+@run_in_event_loop
+async def test_removed_segment_frees_its_arrays_despite_a_reference(tmp_path, monkeypatch):
+    worker, _, _ = await start_worker(tmp_path, monkeypatch, 2)
+    files = worker.engine._segments._list_files()
+    arrays = [weakref.ref(file.reader.read_array(file.reader.items[0].arrays[0])) for file in files]
+    assert all(array() is not None for array in arrays)
+    await worker.engine.remove_segments([record.id for record in worker.records])
+    assert all(array() is None for array in arrays)

@@ -56,15 +56,17 @@ def clear_sparse_columns(segment: Segment, batch: Batch) -> Batch:
 
 def has_sparse_response(segment: Segment, roles: Roles) -> bool:
     """Return whether the response must be zero in the valid rows outside the sparse table."""
+    return roles.response is not None and _is_zero_by_default(segment, roles.response.expression)
 
-    def is_zero_by_default(expression: Expression) -> bool:
-        if expression.operator == "column":
-            return segment.roles.get(str(expression.constants[0])) == "sparse"
-        if combine := {"add": all, "multiply": any}.get(expression.operator):
-            return combine(map(is_zero_by_default, expression.arguments))
-        return expression.operator == "divide" and is_zero_by_default(expression.arguments[0])
 
-    return roles.response is not None and is_zero_by_default(roles.response.expression)
+def _is_zero_by_default(segment: Segment, expression: Expression) -> bool:
+    """As a closure it would be a reference cycle, which keeps `segment` after its removal."""
+    if expression.operator == "column":
+        return segment.roles.get(str(expression.constants[0])) == "sparse"
+    are_zero = (_is_zero_by_default(segment, item) for item in expression.arguments)
+    if combine := {"add": all, "multiply": any}.get(expression.operator):
+        return combine(are_zero)
+    return expression.operator == "divide" and next(are_zero)
 
 
 def find_required_names(segment: Segment, roles: Roles) -> list[str]:

@@ -19,7 +19,7 @@ from fewround.segments.format import SPARSE_ROLES
 from fewround.worker.engine import IDLE_RANK
 from fewround.worker.idle import IdleQueue
 from fewround.worker.segments.catalog import Division, SegmentCatalog
-from fewround.worker.segments.compaction import list_fragmented_ranges
+from fewround.worker.segments.compaction import list_fragmented_ranges, list_superseded_ids
 from fewround.worker.segments.groups import divide_among_cores, group_ranges, group_restated_ranges
 from fewround.worker.segments.records import Choice, Ranges, SegmentRecord
 from fewround.worker.segments.usage import DatasetUsage, serves_hints
@@ -202,7 +202,7 @@ class DatasetSegments:
             for record in self.list_records():
                 if record.id not in known_ids:
                     self._detect_costly_columns(record, former_records)
-            await self._remove_unneeded_segments()
+            await self._remove_unneeded_segments(known_ids)
         new = [record for record in self.list_records() if record.id not in known_ids]
         remaining = RemainingRows(ranges)
         remaining.remove_ranges(rows for record in new for rows in record.sources)
@@ -235,20 +235,24 @@ class DatasetSegments:
     def _is_costly(self, record: SegmentRecord) -> bool:
         return not self.usage.costly_names.isdisjoint(record.roles)
 
-    async def _remove_unneeded_segments(self) -> None:
-        """Keep those that recent jobs would choose, and those that mostly have other held rows."""
-        records, job_ranges = self.list_records(), dict.fromkeys(reversed(self.usage.job_ranges))
+    async def _remove_unneeded_segments(self, known_ids: Set[str] | None = None) -> None:
+        """Keep those that recent jobs would choose, and those that mostly have other held rows.
+
+        Also keep any but `known_ids`, since jobs may choose a join only after its last step.
+        """
+        await self.remove_segments(list_superseded_ids(self.list_records(), self._find_files))
+        records, job_ranges = self.list_records(), set(self.usage.job_ranges)
         recent_ids = {rows[0] for ranges in job_ranges for rows in ranges}
         others = {rows for item in records for rows in item.sources if rows[0] not in recent_ids}
         needed_ids = set[str]()
-        for request in map(self.create_request, sorted({False, bool(self.usage.costly_names)})):
-            for ranges in job_ranges:  # a join replaces its segments for earlier snapshots too
-                held = self.list_held_ranges(ranges)
-                if self._choose_segments(held, request, needed_ids)[1]:
-                    needed_ids.update(item.record.id for item in self._list_useful(held, request))
+        for request in map(self.create_request, {False, bool(self.usage.costly_names)}):
+            for ranges in job_ranges:
+                needed_ids.update(item.record.id for item in self._list_useful(ranges, request))
             for choice in self._list_useful(sorted(others), request):
                 if 2 * count_rows(choice.ranges) >= count_rows(choice.record.sources):
                     needed_ids.add(choice.record.id)
+        if known_ids is not None:
+            needed_ids |= {record.id for record in records} - known_ids
         if not self.usage.get_hints(True).list_names() & self.usage.costly_names:
             needed_ids -= {record.id for record in records if self._is_costly(record)}
         await self.remove_segments([item.id for item in records if item.id not in needed_ids])
@@ -258,17 +262,13 @@ class DatasetSegments:
         choices, others = self._choose_segments(self.list_held_ranges(ranges), request)
         return choices + self._catalog.choose_segments(others)[0]
 
-    def _choose_segments(
-        self, ranges: Ranges, request: PackRequest, segment_ids: Set[str] | None = None
-    ) -> tuple[list[Choice], Ranges]:
+    def _choose_segments(self, ranges: Ranges, request: PackRequest) -> tuple[list[Choice], Ranges]:
         """A segment with costly columns counts only for a request that has them."""
         allows_costly = not self.usage.costly_names.isdisjoint(request.hints.list_names())
 
         def is_usable(record: SegmentRecord) -> bool:
-            return (
-                (segment_ids is None or record.id in segment_ids)
-                and serves_hints(record, request.hints)
-                and (allows_costly or not self._is_costly(record))
+            return serves_hints(record, request.hints) and (
+                allows_costly or not self._is_costly(record)
             )
 
         return self._catalog.choose_segments(ranges, is_usable)

@@ -262,7 +262,11 @@ class SegmentCache:
         self._limit_columns()
 
     def _close_segment(self, segment_id: str) -> None:
-        if self._open.pop(segment_id, None):
+        """Its arrays go at once, whatever still refers to it."""
+        if closed := self._open.pop(segment_id, None):
+            with self._lock:
+                for file in set(closed.files) - self._list_files():
+                    file.limit_arrays(0)
             self._limit_columns()
 
     def _limit_columns(self, segment_bytes: int | None = None) -> None:

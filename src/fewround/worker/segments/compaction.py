@@ -1,6 +1,6 @@
 """Which packed rows are worth packing again, so that a night's cost follows its change."""
 
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 
 import numpy as np
 
@@ -11,7 +11,7 @@ from fewround.worker.segments.groups import (
     FileFinder,
     list_series,
 )
-from fewround.worker.segments.records import Choice, Ranges
+from fewround.worker.segments.records import Choice, Ranges, SegmentRecord
 
 _MAXIMUM_COST_RATIO = 1.5  # the merged rows that a pass visits, divided by those that it needs
 _MAXIMUM_SMALL_COUNT = 8  # for each core, of the segments that are much smaller than the target
@@ -72,3 +72,19 @@ def divide_join(
         for record, is_selected in choices
         if (is_in_stage := is_selected & np.array([x in stage for x in record.sources])).any()
     ]
+
+
+def list_superseded_ids(records: Sequence[SegmentRecord], find_files: FileFinder) -> list[str]:
+    """Return the segments whose held rows are all in later ones with the same columns.
+
+    A task might still prefer such a segment to its join, and would then read both.
+    """
+    later_ranges, segment_ids = dict[Hashable, set[RowRange]](), []
+    for record in sorted(records, key=lambda record: record.id, reverse=True):
+        later = later_ranges.setdefault(frozenset(record.roles.items()), set())
+        is_covered = all(rows in later or not find_files(rows[0]) for rows in record.sources)
+        if is_covered and not later.isdisjoint(record.sources):
+            segment_ids.append(record.id)
+        else:
+            later.update(record.sources)
+    return segment_ids
