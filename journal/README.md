@@ -178,6 +178,7 @@ describes the present product. Add each new entry to this index, and mark the en
 These decide nothing, and hold for the release that they examined.
 
 - [The known issues of 0.5.0](known-issues-0.5.0.md)
+- [Upgrades of real clusters, and the package of 0.6.0](upgrades.md)
 - [Thirty nights of real input](thirty-nights.md)
 - [Checking the commit of deliveries](delivery-checks.md)
 - [The history checker](history-checker.md)
