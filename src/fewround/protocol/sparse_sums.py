@@ -14,7 +14,7 @@ FloatArray = NDArray[np.float64]
 BLOCK_LENGTH = 8  # one cache line; see journal/wide-replies.md
 MAXIMUM_SUM_COUNT = MAXIMUM_MESSAGE_BYTES // 8
 _BLOCK_TYPE = np.dtype(f"V{8 * BLOCK_LENGTH}")
-_MINIMUM_SPARSE_BYTES = 2**16
+_MINIMUM_SPARSE_BYTES = 2**14
 _MAXIMUM_KEPT_SHARE = 0.8  # of the blocks
 _SEQUENTIAL_ADDEND_LIMIT = 16
 

@@ -5,6 +5,7 @@ import pandas as pd
 import pytest
 
 from fewround import Fit
+from fewround.programs.refit import delivery_parts, refit
 from fewround.programs.refit.changes import Bounds
 from tests.support.fits import MODELS, create_policies, fit_family
 from tests.support.refit_limits import (
@@ -34,6 +35,28 @@ def test_bad_month_among_good_ones_breaks_the_limit(settings, multiplier, files_
     limit = get_limits(run_night(fit_claims(**settings), files, BOUNDS))["delivery_ratio"]
     assert limit["status"] == "broken"
     assert limit["files"][0]["path"] in bad_paths
+
+
+def predict_nothing(*_):
+    yield from ()
+
+
+@PATHS
+def test_shared_exchanges_give_the_figures_of_separate_ones(settings, monkeypatch):
+    monkeypatch.setattr(delivery_parts, "_MAXIMUM_FILE_COUNT", 4)
+    monkeypatch.setattr(delivery_parts, "_MINIMUM_UNMERGED_ROW_COUNT", 1000)
+    previous, files = fit_claims(**settings), create_files(7, 1500)
+    files["0001"] = files["0001"].eval("claims = 3 * claims")
+    files["0006"] = files["0006"].eval("density = density / 1000")  # it has no total of its own
+    shared, separate = [], []
+    figures = run_night(previous, files, BOUNDS, exchanges=shared)["changes"]["new_blocks"]
+    monkeypatch.setattr(delivery_parts, "_MINIMUM_UNMERGED_ROW_COUNT", 2000)
+    monkeypatch.setattr(refit, "predict_parts_request", predict_nothing)
+    expected = run_night(previous, files, BOUNDS, exchanges=separate)["changes"]["new_blocks"]
+    assert figures.pop("file_magnitudes") == pytest.approx(expected.pop("file_magnitudes"))
+    assert figures == pytest.approx(expected, rel=1e-4)
+    assert figures["part_ratio"] > 1.5
+    assert len(shared) == len(separate) - 1
 
 
 @pytest.mark.parametrize("family", MODELS)

@@ -59,7 +59,7 @@ def test_noise_range_has_the_width_of_the_standard_error(family):
 
 
 @PATHS
-def test_ordinary_delivery_passes_with_one_exchange_over_its_files(settings):
+def test_ordinary_delivery_passes_with_at_most_one_exchange_over_its_files(settings):
     previous, limited, plain = fit_claims(**settings), [], []
     document = run_night(previous, NEW, exchanges=limited)
     assert {limit["status"] for limit in get_limits(document).values()} == {"passed"}
@@ -67,8 +67,8 @@ def test_ordinary_delivery_passes_with_one_exchange_over_its_files(settings):
     unlimited = run_night(previous, NEW, Bounds(), exchanges=plain)
     assert {limit["status"] for limit in get_limits(unlimited).values()} == {"not_set"}
     shared_names = [item.name for item in plain if item.name != "new_blocks"]
-    assert [item.name for item in limited] == [*shared_names, "new_parts"]
-    assert limited[-1].block_ids == NEW.keys()
+    assert [item.name for item in limited] == shared_names + ["new_parts"] * bool(settings)
+    assert (limited[-1].block_ids if settings else limited[0].new_block_ids) == NEW.keys()
     assert ("rate_change" in [item.name for item in limited]) == bool(settings)
 
 

@@ -16,6 +16,7 @@ from fewround.coordinator.jobs.resumption.exchange_log import ExchangeLog
 from fewround.coordinator.manifests.documents import ExchangeRecord
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
+from fewround.passes.refit.stored_round import StoredRoundRequest
 from fewround.passes.registry import AnyRequest
 from fewround.passes.scoring.scores import Publication, PublicationRequest
 from fewround.programs.execution import complete_result, resume_program
@@ -174,6 +175,9 @@ class Execution:
         """Return the stored passes of the next refit of `fit`, and of a registered `model`."""
         assert self.fit
         requests = (record.exchange.request for record in self.records if model)
+        requests = (
+            replace(x, delivery=None) if isinstance(x, StoredRoundRequest) else x for x in requests
+        )
         return PreparationRequest(
             self._job.job_id,
             self.snapshot.dataset,

@@ -36,6 +36,7 @@ from fewround.protocol.rows import Batch
 from fewround.protocol.specification import ModelSpecification
 from fewround.segments.format import SPARSE_ROLES, Segment, SegmentHints
 
+OTHER_BLOCKS = ""  # as the first of `DeliveryRequest.block_ids`, it stands for all unlisted ones
 _LANE_COUNT = 1024
 _MAXIMUM_RESIDUAL = math.sqrt(MAXIMUM_MEAN)
 # A segment is read if it has more selected rows than this for each merged row and class of entries.
@@ -69,6 +70,9 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
     @property
     def merges_blocks(self) -> bool:
         return not self.block_ids
+
+    def has_total(self, block_id: str) -> bool:
+        return self.merges_blocks or OTHER_BLOCKS in self._indices or block_id in self._indices
 
     def get_selecting_design(self) -> Design:
         return self.model.design

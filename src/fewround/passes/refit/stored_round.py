@@ -17,6 +17,7 @@ from fewround.passes.binding.levels import LevelsResult
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.passes.contract import SegmentSelection, split_rows
 from fewround.passes.encoded_rows import are_finite
+from fewround.passes.refit.deliveries import BlockTotals, DeliveryRequest
 from fewround.passes.refit.segment_sums import add_segment_strata
 from fewround.passes.refit.stratum_sums import (
     DEVIANCE,
@@ -82,6 +83,8 @@ class StoredRoundResult:
     mixed_count: int = 0  # if it is positive, the totals of the new blocks are incomplete
     segment_count: int = 0  # of the entries that include segments
     read: ReadRows = field(default_factory=ReadRows)
+    delivery: BlockTotals | None = None
+    delivery_failure_count: int = 0  # if it is positive, `delivery` is incomplete
 
 
 class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True):
@@ -90,6 +93,7 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
     effects: Effects
     previous: PreviousFit | None
     needs_preparation: bool = False  # a worker that has not prepared the basis reads no row
+    delivery: DeliveryRequest | None = None  # for the task's new blocks; it saves an exchange
 
     @property
     def shares_entries(self) -> bool:
@@ -105,7 +109,17 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
     def create_result(self) -> StoredRoundResult:
         size = len(self.basis.estimate) + len(self.effects.columns)
         arrays = np.zeros(size), np.zeros(get_triangle_shape(size)), np.zeros(NULL_SUM_COUNT)
-        return StoredRoundResult(self.validation.create_result(), *arrays)
+        delivery = self.delivery.create_result() if self.delivery else None
+        return StoredRoundResult(self.validation.create_result(), *arrays, delivery=delivery)
+
+    def add_delivery(self, sums: Aggregate, compute_totals: Callable[[], Aggregate]) -> Aggregate:
+        """Return the round's `sums` with the totals of `delivery`, if its rows suit the design."""
+        result = unpack_result(sums, self.create_result())
+        if result.failure_count or result.unprepared_count or (totals := compute_totals()).errors:
+            result.delivery_failure_count = 1
+        else:
+            result.delivery = unpack_result(totals, result.delivery)
+        return pack_result(result)
 
     def get_entry_type(self) -> type[BlockSums]:
         return BlockSums

@@ -19,13 +19,14 @@ from fewround.model.families.families import get_family
 from fewround.model.matrices import unpack_triangle
 from fewround.passes.inference.likelihood import LikelihoodRequest
 from fewround.passes.newton.sums import Query, SumsRequest
+from fewround.passes.refit.deliveries import DeliveryRequest
 from fewround.passes.refit.rate_changes import ChangeSums, FittedModel, RateChangeRequest
 from fewround.programs.pilot.start import (
     find_matching_factor,
     map_labels,
     match_label_types,
 )
-from fewround.programs.refit.delivery_parts import score_parts
+from fewround.programs.refit.delivery_parts import KnownParts, plan_parts, score_parts
 from fewround.programs.refit.delivery_ratio import (
     append_delivery,
     list_deviating_files,
@@ -77,6 +78,16 @@ class PreviousTotals(NamedTuple):
     new_blocks: tuple[int, float, float] | None  # the fitted rows, actual and expected
 
 
+def predict_parts_request(
+    previous: SavedFit, new_blocks: Sequence[Block] | None, bounds: Bounds
+) -> Steps[DeliveryRequest | None]:
+    """Return the request that `describe_changes` will make if a refit keeps the columns' types."""
+    if not new_blocks or bounds[:2] == (None, None):
+        return None
+    earlier, _ = yield from _load_models(previous, previous)
+    return plan_parts(previous, earlier, previous, new_blocks).request
+
+
 def describe_changes(
     previous: SavedFit,
     fit: FitResult,
@@ -84,6 +95,7 @@ def describe_changes(
     bounds: Bounds,
     known: PreviousTotals | None = None,
     inverse_root: FloatArray | None = None,
+    known_parts: KnownParts | None = None,
 ) -> Steps[RefitChanges]:
     """Every factor of `previous` must have a fallback, so that it scores all rows of `fit`.
 
@@ -115,7 +127,9 @@ def describe_changes(
             rms_change = math.sqrt(sums.squares / sums.weight) / scale
         totals = known and known.new_blocks
         if new_blocks and max_delivery_ratio is not None:
-            experience = yield from score_parts(previous, earlier, fit, new_blocks, totals)
+            experience = yield from score_parts(
+                previous, earlier, fit, new_blocks, totals, known_parts
+            )
             experience.deliveries = yield from _score_deliveries(
                 previous, earlier, fit, new_blocks, deliveries
             )
@@ -180,7 +194,9 @@ def _score_deliveries(
     return figures or None
 
 
-def _load_models(previous: SavedFit, fit: FitResult) -> Steps[tuple[FittedModel, FittedModel]]:
+def _load_models(
+    previous: SavedFit, fit: FitResult | SavedFit
+) -> Steps[tuple[FittedModel, FittedModel]]:
     """Both models get the rows, the response and the weights of `fit`.
 
     A column without a type in `previous`, as before release 0.4.0, gets its type in `fit`.

@@ -63,10 +63,15 @@ def find_rescaled_columns(
     design: Design,
     columns: Mapping[int, str],
     sums: BlockTotals,
+    first_file_index: int,
     recent: Sequence[DeliveryStatistics],
 ) -> tuple[list[str], dict[str, float]]:
-    """Return `rescaled_columns` and `file_magnitudes`. `sums` has the variables of `columns`."""
-    magnitudes, names = _compute_file_magnitudes(sums, list(columns.values())), set()
+    """Return `rescaled_columns` and `file_magnitudes`. `sums` has the variables of `columns`.
+
+    Its totals from `first_file_index` on are each of one file.
+    """
+    magnitudes = _compute_file_magnitudes(sums, first_file_index, list(columns.values()))
+    names = set()
     shares = sums.nonzero_counts.sum(axis=0) / max(sums.row_count, 1)
     for (index, name), extremes, share in zip(columns.items(), sums.ranges, shares, strict=True):
         variable = design.variables[index]
@@ -106,10 +111,13 @@ def _has_outliers(variable: Variable, nonzero_share: float) -> bool:
     )
 
 
-def _compute_file_magnitudes(sums: BlockTotals, names: Sequence[str]) -> dict[str, float]:
+def _compute_file_magnitudes(
+    sums: BlockTotals, first_index: int, names: Sequence[str]
+) -> dict[str, float]:
     """Return, for each column, the smallest mean magnitude of the nonzero values of a file."""
     magnitudes: dict[str, float] = {}
-    for name, totals, counts in zip(names, sums.magnitudes.T, sums.nonzero_counts.T, strict=True):
+    arrays = sums.magnitudes[first_index:], sums.nonzero_counts[first_index:]
+    for name, totals, counts in zip(names, *(x.T for x in arrays), strict=True):
         if (is_large := counts >= _MINIMUM_UNIT_ROW_COUNT).any():
             means = totals[is_large] / counts[is_large]
             magnitudes[name] = float(means.min(initial=magnitudes.get(name, math.inf)))

@@ -21,7 +21,12 @@ from fewround.programs.binding.refit_levels import (
     restore_levels,
 )
 from fewround.programs.fit import fit_design
-from fewround.programs.refit.changes import NO_BOUNDS, Bounds, describe_changes
+from fewround.programs.refit.changes import (
+    NO_BOUNDS,
+    Bounds,
+    describe_changes,
+    predict_parts_request,
+)
 from fewround.programs.refit.stored_refit import StoredRefit
 from fewround.programs.stored_basis import supports_stored_sums
 from fewround.programs.wide.freezing import freeze_fit, is_next_refit_frozen, thaw_result
@@ -48,21 +53,24 @@ def refit_model(
     design = load_model(previous)[0]
     frozen = restore_levels(design, previous.approved_levels)
     start = _add_defaults(previous, design)
-    fit = basis = totals = inverse_root = None
+    fit = basis = totals = inverse_root = parts = None
     cause: FullReadCause | None = "unsupported_model"
     if supports_stored_sums(replace(design, specification=previous.model)):
-        stored = StoredRefit(previous, start, new_blocks)
+        request = yield from predict_parts_request(start, new_blocks, bounds)
+        stored = StoredRefit(previous, start, new_blocks, request)
         bound = yield from stored.bind_design(frozen)
         fit = yield from stored.fit_design(bound)
         basis, totals, inverse_root = stored.basis, stored.totals, stored.inverse_root
-        cause = stored.full_read_cause
+        cause, parts = stored.full_read_cause, stored.parts
     else:
         bound = yield from bind_design(previous.model, frozen, follows_data=True)
     if fit is None:
         if pending := (yield from _find_pending_periods(bound.design, start)):
             bound = yield from bind_design(previous.model, frozen, True, pending_periods=pending)
         fit = yield from fit_design(bound, previous.options, start)
-    changes = yield from describe_changes(start, fit, new_blocks, bounds, totals, inverse_root)
+    changes = yield from describe_changes(
+        start, fit, new_blocks, bounds, totals, inverse_root, parts
+    )
     entry = RefitEntry(
         job_id=previous.job_id,
         dataset=previous.dataset,

@@ -14,6 +14,7 @@ from fewround.model.design.strata import CoreMapping, SumsBasis, load_basis, map
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.passes.binding.totals import LevelTotalsRequest
 from fewround.passes.pilot.settings import Settings
+from fewround.passes.refit.deliveries import DeliveryRequest
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import (
     PreviousFit,
@@ -27,6 +28,7 @@ from fewround.programs.pilot.sampling_interval import choose_sampling, limit_seg
 from fewround.programs.pilot.start import convert_start
 from fewround.programs.pilot.summary import summarize_rows
 from fewround.programs.refit.changes import PreviousTotals
+from fewround.programs.refit.delivery_parts import KnownParts
 from fewround.programs.refit.renewal import BasisPlanner, MappedBasis
 from fewround.programs.refit.stored_rounds import StoredRound, run_stored_rounds
 from fewround.programs.stored_basis import create_basis, keep_scalings, supports_stored_sums
@@ -44,8 +46,15 @@ class StoredRefit:
     """`start` is `previous` with a fallback for every factor."""
 
     def __init__(
-        self, previous: SavedFit, start: SavedFit, new_blocks: Sequence[Block] | None
+        self,
+        previous: SavedFit,
+        start: SavedFit,
+        new_blocks: Sequence[Block] | None,
+        parts_request: DeliveryRequest | None,
     ) -> None:
+        """The first round also answers `parts_request`, for `new_blocks`."""
+        self.parts: KnownParts | None = None
+        self._parts_request = parts_request
         self.basis: SumsBasis | None = None  # that of the fit, once there is one
         # Why workers may have had no sums, unless they have lost them.
         self.full_read_cause: FullReadCause | None = None if previous.basis else "first_refit"
@@ -170,13 +179,18 @@ class StoredRefit:
         validation = yield from create_validation_request(design.specification, basis.design)
         previous = None if self._rounds else self._describe_previous_fit(basis)
         effects = mapping.compute_effects(basis, estimate)
-        request = StoredRoundRequest(validation, basis, effects, previous, needs_preparation)
+        delivery = self._parts_request if previous else None
+        request = StoredRoundRequest(
+            validation, basis, effects, previous, needs_preparation, delivery
+        )
         details = ExchangeDetails((get_coefficient_transform(design) @ estimate).tolist())
         new_ids = (previous and self._new_ids) or frozenset()
         result = yield from run_exchange(
             ROUND_NAME, request, details=details, new_block_ids=new_ids
         )
         _record_reads(details, result.read)
+        if delivery and result.delivery and not result.delivery_failure_count:
+            self.parts = KnownParts(delivery, result.delivery)
         self._rounds.append(StoredRound(request, estimate, result, details))
         return self._rounds[-1]
 
