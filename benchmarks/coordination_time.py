@@ -68,7 +68,7 @@ class Cases:
         client.create_dataset(DATASET, self.dataset.worker_count, 2)
         client.commit_dataset(DATASET, idempotency_key="night-0")
         for index in range(self.model_count):
-            settings = {"exposure": "exposure", "max_rate_change": None}
+            settings = {"exposure": "exposure", "max_rate_change": None, "max_delivery_ratio": 1e6}
             client.create_model(f"model-{index}", DATASET, self.create_formula(), **settings)
         client.run_models(DATASET, snapshot="latest")
 

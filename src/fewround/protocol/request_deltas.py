@@ -35,7 +35,7 @@ class RequestDeltas:
     def pack_task(self, task: Task) -> Task:
         if len(task.request) < _MINIMUM_PACKED_BYTES:
             return task
-        if task.request != RequestDeltas._latest[0]:
+        if task.request is not (latest := RequestDeltas._latest[0]) and task.request != latest:
             RequestDeltas._latest = task.request, bytes(task.request)
         request, job_id = RequestDeltas._latest[1], task.token.job_id
         base = self._requests.get_value(job_id) or b""

@@ -9,6 +9,6 @@ def test_worker_that_disconnects_before_the_tick_is_not_probed():
         registry.add_worker(name)
     registry.advance_clock(0.5)
     for name in ("leaving", "staying"):
-        registry.check_reply(name, 0.0)
+        registry.await_replies({name: 0.0})
     registry.remove_worker("leaving")
     assert registry.start_probes() == ["staying"]

@@ -74,6 +74,7 @@ class ExchangeRun:
         self.started_at = registry.now
         self._job = job
         self._request = request
+        self._encoded_request = Raw(request.request)
         self._registry = registry
         self._locations = locations
         self._budget = budget
@@ -474,7 +475,7 @@ class ExchangeRun:
             rank,
             self._job.snapshot.dataset,
             cast(tuple[RowRange, ...], part),  # see `Send`
-            Raw(self._request.request),
+            self._encoded_request,
             borrowed_block_ids=part.borrowed_block_ids,
             new_block_ids=tuple(sorted({rows[0] for rows in new_ranges})),
             is_summable=self._has_subtotals and not is_takeover,  # so never a hedge

@@ -88,8 +88,7 @@ class InventoryScan:
         del self.pending[worker]
 
     def check_timeouts(self) -> list[Send]:
-        for worker, requested_at in self.pending.items():
-            self._registry.check_reply(worker, requested_at)
+        self._registry.await_replies(self.pending)
         if self._registry.now - self._retransmitted_at <= RETRANSMISSION_SECONDS:
             return []
         self._retransmitted_at = self._registry.now

@@ -63,19 +63,20 @@ class Core:
     def handle_event(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
         match event:
-            # A heartbeat advances no job.
-            case MessageReceived(worker, Heartbeat(tasks) as heartbeat):
-                self.registry.record_heartbeat(worker, heartbeat)
-                for progress in tasks:
-                    if (run := self.jobs.get(progress.job_id)) and run.exchange:
-                        run.exchange.record_progress(worker, progress)
-                return instructions
-            case MessageReceived(worker, Contribution(token) as reply) if token.job_id in self.jobs:
-                self.registry.record_message(worker)
-                self.jobs[token.job_id].record_contribution(worker, reply)
-                exchange = self.jobs[token.job_id].exchange
+            case MessageReceived(message=Contribution() as reply) if (
+                reply.token.job_id in self.jobs
+            ):
+                self.registry.record_message(event.worker)
+                (run := self.jobs[reply.token.job_id]).record_contribution(event.worker, reply)
+                exchange = run.exchange
                 if not (exchange and (exchange.coverage.is_complete() or exchange.has_quorum())):
                     return instructions  # so that its cost does not grow with the queue
+            case MessageReceived(message=Heartbeat() as heartbeat):  # it advances no job
+                self.registry.record_heartbeat(event.worker, heartbeat)
+                for progress in heartbeat.tasks:
+                    if (owner := self.jobs.get(progress.job_id)) and owner.exchange:
+                        owner.exchange.record_progress(event.worker, progress)
+                return instructions
             case MessageReceived():
                 instructions += self._handle_message(event)
             case TimeElapsed(seconds):
@@ -177,8 +178,7 @@ class Core:
             for exchange in exchanges
             for task in reversed(exchange.outstanding.values())
         }
-        for worker, assigned_at in earliest.items():
-            self.registry.check_reply(worker, assigned_at)
+        self.registry.await_replies(earliest)
         return earliest.keys()
 
     def _handle_message(self, event: MessageReceived) -> list[Instruction]:

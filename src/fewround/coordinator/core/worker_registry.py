@@ -1,7 +1,7 @@
 """Which workers are connected, whether they respond, and how fast they compute."""
 
-import heapq
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -42,10 +42,7 @@ class _Link:
     mean: float = 0.0
     deviation: float = 0.0
     sampled_at: float = -1.0
-
-    @property
-    def is_long(self) -> bool:
-        return self.mean > _LONG_DELAY_SECONDS
+    is_long: bool = False
 
     def record_delay(self, probed_at: float, now: float) -> None:
         """One probe per round trip counts, and with a limit, so that a pause is soon forgotten."""
@@ -56,7 +53,7 @@ class _Link:
         error = min(now - probed_at, 2 * self.timeout + self.mean) - self.mean
         self.deviation += (abs(error) - self.deviation) / 4
         self.mean += error / 8
-        self.sampled_at = now
+        self.sampled_at, self.is_long = now, self.mean > _LONG_DELAY_SECONDS
         # The second round trip is for the retransmission of one lost segment.
         timeout = _MINIMUM_TIMEOUT_SECONDS + 2 * self.mean + 4 * self.deviation
         self.timeout = min(timeout, _MAXIMUM_TIMEOUT_SECONDS)
@@ -65,7 +62,6 @@ class _Link:
 @dataclass(slots=True)
 class _Worker:
     last_message_time: float
-    ready_since: float
     link: _Link = field(default_factory=_Link)
     probed_at: float = 0.0
     unanswered_since: float = math.inf  # the first probe after its last message
@@ -91,11 +87,11 @@ class WorkerRegistry:
         self._last_message_times: dict[str, float] = {}  # of the workers that have disconnected
         self._reply_times: dict[str, float] = {}  # by worker, of its last answer to a task
         self._first_connected_at: float | None = None
-        self._due_probes: dict[str, float] = {}  # by worker, since when it is quiet
+        self._awaited_since: dict[str, float] = {}  # by worker, within a tick
 
     def add_worker(self, name: str, cache_row_count: int | None = None) -> None:
         self.row_limits[name] = _OWN_CACHE_SHARE * (cache_row_count or math.inf)
-        self._workers[name] = _Worker(self.now, self.now)
+        self._workers[name] = _Worker(self.now)
         self._unresponsive.discard(name)
         if self._first_connected_at is None:
             self._first_connected_at = self.now
@@ -103,7 +99,6 @@ class WorkerRegistry:
 
     def remove_worker(self, name: str) -> None:
         self._last_message_times[name] = self._workers.pop(name).last_message_time
-        self._due_probes.pop(name, None)
         self._unresponsive.discard(name)
         self.slow_workers.remove_worker(name)
         self.version += 1
@@ -116,10 +111,6 @@ class WorkerRegistry:
         """Return None for a worker that is not connected."""
         worker = self._workers.get(name)
         return worker.liveness if worker else None
-
-    def is_ready_since(self, name: str, time: float) -> bool:
-        """Return whether the worker has been `READY` without interruption since `time`."""
-        return self.get_liveness(name) is Liveness.READY and self._workers[name].ready_since <= time
 
     def is_suspect(self, name: str) -> bool:
         """Return whether the worker is slow, or `is_unresponsive`.
@@ -208,44 +199,60 @@ class WorkerRegistry:
     def record_message(self, name: str) -> None:
         worker = self._workers[name]
         worker.last_message_time, worker.unanswered_since = self.now, math.inf
-        self._unresponsive.discard(name)
-        self._set_liveness(worker, Liveness.READY)
+        if name in self._unresponsive:
+            self._unresponsive.remove(name)
+            self._set_liveness(worker, Liveness.READY)
 
     def advance_clock(self, seconds: float) -> None:
-        self.now += seconds
+        self.now = now = self.now + seconds
+        silent_since = now - SILENT_SECONDS
         for name, worker in self._workers.items():
-            if self.now - worker.last_message_time > SILENT_SECONDS:
+            if worker.last_message_time < silent_since:
                 self._set_liveness(worker, Liveness.SILENT)
                 self._unresponsive.add(name)
-            elif (silence := self.now - worker.unanswered_since) > 0:
-                timeout = worker.link.timeout
+            elif worker.unanswered_since < now:
+                silence, timeout = now - worker.unanswered_since, worker.link.timeout
                 if silence > _LATE_SLACK_SECONDS + 2 * timeout:
                     self._set_liveness(worker, Liveness.LATE)
                 # The reply may have arrived in this tick, behind other work of the coordinator.
                 if silence - seconds > timeout or worker.liveness is Liveness.LATE:
                     self._unresponsive.add(name)
-                self.check_reply(name, 0.0)
+                self._awaited_since[name] = 0.0
 
-    def check_reply(self, name: str, requested_at: float) -> None:
-        """Have the worker probed in this tick, if it has been quiet since `requested_at`."""
-        worker = self._workers[name]
-        quiet_since = max(worker.last_message_time, worker.probed_at, requested_at)
-        interval = 0.0 if worker.link.is_long else _PROBE_SECONDS
-        if self.now - quiet_since > interval and worker.liveness is Liveness.READY:
-            self._due_probes[name] = quiet_since
+    def await_replies(self, request_times: Mapping[str, float]) -> None:
+        """Have each worker probed in this tick, if it has been quiet since its request's time."""
+        known = self._awaited_since
+        earlier = {x: known[x] for x in known.keys() & request_times if known[x] < request_times[x]}
+        known.update(request_times)
+        known.update(earlier)
 
     def start_probes(self) -> list[str]:
         """Return the workers to probe at the end of a tick: those that are quiet the longest."""
-        due, self._due_probes = self._due_probes, {}
-        long_count = sum(self._workers[name].link.is_long for name in due)
+        due, long_count, now, ready = dict[str, float](), 0, self.now, Liveness.READY
+        for name, quiet_since in self._awaited_since.items():
+            if (worker := self._workers.get(name)) is None:
+                continue
+            # `max` would take half of the time of this loop.
+            if quiet_since < worker.last_message_time:
+                quiet_since = worker.last_message_time
+            if quiet_since < worker.probed_at:
+                quiet_since = worker.probed_at
+            is_long = worker.link.is_long
+            if (
+                now - quiet_since > (0.0 if is_long else _PROBE_SECONDS)
+                and worker.liveness is ready
+            ):
+                due[name] = quiet_since
+                long_count += is_long
+        self._awaited_since.clear()
         count = _MAXIMUM_PROBE_COUNT + min(long_count, _MAXIMUM_LONG_PROBE_COUNT)
-        names = heapq.nsmallest(count, due, key=due.__getitem__)
+        names = sorted(due, key=due.__getitem__)[:count]
         for worker in map(self._workers.__getitem__, names):
-            worker.probed_at = self.now
-            worker.unanswered_since = min(worker.unanswered_since, self.now)
+            worker.probed_at = now
+            worker.unanswered_since = min(worker.unanswered_since, now)
         return names
 
     def _set_liveness(self, worker: _Worker, liveness: Liveness) -> None:
         if worker.liveness is not liveness:
-            worker.liveness, worker.ready_since = liveness, self.now
+            worker.liveness = liveness
             self.version += 1

@@ -1,6 +1,7 @@
 """The execution of jobs, from their acceptance or resumption until their final status."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
@@ -61,6 +62,7 @@ from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
 
 _MANIFEST_DELAY_SECONDS = 0.1  # the job's first tasks are sent before its blocks are listed
+_SCAN_REUSE_SECONDS = 60.0  # for which the jobs of a run rely on the scan of its commit
 _RESUMPTION_POLL_SECONDS = 0.002
 _RESUMPTION_POLL_COUNT = 100  # it limits the wait for a job that commits or loads a snapshot
 
@@ -97,6 +99,8 @@ class JobService:
         self._log_budget = LogBudget()
         self._equal_jobs = EqualJobs()
         self._latest_commits: dict[str, LatestCommit] = {}  # by dataset
+        # By dataset, the id of the latest candidate of a run, and when its scan expires.
+        self._scanned_candidates: dict[str, tuple[str, float]] = {}
         self._results = JobResults(repository, driver)
         self._submissions = JobSubmissions(repository, driver, run_commit, self._results, self)
         self.submit_job = self._submissions.submit_job
@@ -140,6 +144,8 @@ class JobService:
         No client sees the job unless `submit_job` accepts it; otherwise it must be discarded.
         """
         status = create_status(submission, candidate.id, submitter)
+        expires_at = time.monotonic() + _SCAN_REUSE_SECONDS
+        self._scanned_candidates[candidate.dataset] = candidate.id, expires_at
         job = self._start_job(status, submission, measure_usage(status, None))
         job.candidate = candidate, asyncio.get_running_loop().create_future()
         return status.job_id
@@ -337,11 +343,15 @@ class JobService:
             return candidate if is_early else self._get_latest_commit(status.dataset)
 
         record = repository.datasets[status.dataset].snapshots.get(snapshot.id)
+        scanned_id, expires_at = self._scanned_candidates.get(status.dataset, ("", 0.0))
+        follows_scan = (
+            bool(status.model) and scanned_id == snapshot.id and time.monotonic() < expires_at
+        )
         job = JobOpened(
             job_id=status.job_id,
             snapshot=snapshot,
             committed_at=record.summary.committed_at if record else 0.0,
-            is_scanned=has_commit or is_committed is not None,
+            is_scanned=has_commit or follows_scan or is_committed is not None,
             scanned_workers=self.active[status.job_id].scanned_workers,
             priority=status.priority,
             submitted_at=status.submitted_at,

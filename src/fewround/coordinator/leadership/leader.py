@@ -44,7 +44,9 @@ from fewround.protocol.messages import (
     MAXIMUM_RECONNECT_SECONDS,
     AttachmentChunk,
     AttachmentRequest,
+    Contribution,
     CoordinatorMessage,
+    Heartbeat,
     LeaderState,
     LeaderStateRequest,
     ListingReply,
@@ -221,7 +223,10 @@ class Leader:
         if self._is_ended:
             return
         is_admitted = self._admitted.get(connection.name) is connection
-        if isinstance(message, Registration):
+        if isinstance(message, (Contribution, Heartbeat)):  # the most frequent ones first
+            if is_admitted:
+                self.driver.handle_message(MessageReceived(connection.name, message), byte_count)
+        elif isinstance(message, Registration):
             if not is_admitted:
                 self._admit_worker(connection, message)
         elif isinstance(message, OwnRanges):  # it precedes the registration

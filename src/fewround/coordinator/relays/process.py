@@ -89,7 +89,7 @@ class RelayProcess:
 
     def send_task(self, connection_id: int, task: Task) -> int:
         """Return the task's size. The tasks of an exchange share one copy of its request."""
-        if task.request != self._request:
+        if task.request is not self._request and task.request != self._request:
             self._request = task.request
             self.channel.send_record(SharedRequest(task.request), len(task.request))
         content = encode_value(replace(task, request=_NO_REQUEST))

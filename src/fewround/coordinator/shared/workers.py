@@ -123,7 +123,7 @@ class SharedWorkers:
                     elif not pending:
                         return failures[0] if failures else self._describe_absence(query)
                 for name in pending:
-                    self.registry.check_reply(name, 0.0)
+                    self.registry.await_replies({name: 0.0})
                 await asyncio.wait(
                     pending.values(), timeout=_POLL_SECONDS, return_when=asyncio.FIRST_COMPLETED
                 )
