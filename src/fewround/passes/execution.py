@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from typing import Any, cast
+from typing import Any
 
 import numpy as np
 
@@ -15,10 +15,9 @@ from fewround.passes.contract import ColumnRequest, DesignRequest, SegmentReques
 from fewround.passes.inference.cluster_sketch import read_sketch_key
 from fewround.passes.pilot.sampling import SampleRequest
 from fewround.passes.pilot.tails import list_heavy_variables
-from fewround.passes.refit.stored_round import StoredRoundRequest
 from fewround.passes.row_cache import RowCache
 from fewround.passes.sparse_rows import find_required_rows
-from fewround.passes.stored_results import BlockRequest, BlockSource, run_block_request
+from fewround.passes.stored_results import BlockRequest, run_block_request
 from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates, pack_result
 from fewround.protocol.exchange import Request
 from fewround.protocol.rows import MERGED_ID_PREFIX, RowSource
@@ -43,8 +42,6 @@ def run_request(
         with np.errstate(all="ignore"):
             if isinstance(request, BlockRequest):
                 aggregate = run_block_request(request, source)
-                if isinstance(request, StoredRoundRequest) and not aggregate.errors:
-                    aggregate = _add_delivery(request, aggregate, cast(BlockSource, source), cache)
             else:
                 if isinstance(request, ColumnRequest):
                     request = request.bind_key(get_key)
@@ -57,20 +54,6 @@ def run_request(
     if aggregate.errors or not aggregate.is_finite():
         return Aggregate(errors=aggregate.errors or [_OVERFLOW])
     return aggregate
-
-
-def _add_delivery(
-    request: StoredRoundRequest, sums: Aggregate, source: BlockSource, cache: RowCache
-) -> Aggregate:
-    if request.delivery is None:
-        return sums
-    block_ids = set(filter(request.delivery.has_total, source.new_block_ids))
-    if not (ranges := [rows for rows in source.ranges if rows[0] in block_ids]):
-        return sums
-    rows = source.select_ranges(ranges, None)
-    return request.add_delivery(
-        sums, partial(run_request, request.delivery, rows, RowCache(cache.shared))
-    )
 
 
 def _read_rows(

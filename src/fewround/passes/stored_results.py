@@ -91,6 +91,10 @@ class BlockRequest(SegmentRequest[Result], Generic[Result, Entry], frozen=True):
         """Return the reply of a worker that has not prepared its entries, or None to read rows."""
         return None
 
+    def complete_reply(self, reply: Aggregate, source: BlockSource) -> Aggregate:
+        """Add to the `reply` of `combine_entries` what no entry stores."""
+        return reply
+
     def compute_entry(self, source: RowSource) -> tuple[Entry, bool]:
         """Return the entry of `source`, and whether it may be stored."""
         raise NotImplementedError
@@ -132,7 +136,7 @@ def run_block_request(request: BlockRequest[Any, Any], all_rows: RowSource) -> A
     if not results.is_prepared and (reply := request.create_unprepared_reply()):
         return reply
     run = _BlockRun(request, source, results)
-    return request.combine_entries(run.iterate_entries(), run.read)
+    return request.complete_reply(request.combine_entries(run.iterate_entries(), run.read), source)
 
 
 class _BlockRun:

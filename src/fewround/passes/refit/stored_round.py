@@ -17,6 +17,7 @@ from fewround.passes.binding.levels import LevelsResult
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.passes.contract import SegmentSelection, split_rows
 from fewround.passes.encoded_rows import are_finite
+from fewround.passes.execution import run_request
 from fewround.passes.refit.deliveries import BlockTotals, DeliveryRequest
 from fewround.passes.refit.segment_sums import add_segment_strata
 from fewround.passes.refit.stratum_sums import (
@@ -28,8 +29,15 @@ from fewround.passes.refit.stratum_sums import (
     StratumAccumulator,
     exceeds_memory_limit,
 )
+from fewround.passes.row_cache import RowCache
 from fewround.passes.segment_hints import create_design_hints
-from fewround.passes.stored_results import MIXED, BlockRequest, ReadRows, is_worth_a_pass
+from fewround.passes.stored_results import (
+    MIXED,
+    BlockRequest,
+    BlockSource,
+    ReadRows,
+    is_worth_a_pass,
+)
 from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import (
     NO_SUMS,
@@ -112,10 +120,18 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
         delivery = self.delivery.create_result() if self.delivery else None
         return StoredRoundResult(self.validation.create_result(), *arrays, delivery=delivery)
 
-    def add_delivery(self, sums: Aggregate, compute_totals: Callable[[], Aggregate]) -> Aggregate:
-        """Return the round's `sums` with the totals of `delivery`, if its rows suit the design."""
-        result = unpack_result(sums, self.create_result())
-        if result.failure_count or result.unprepared_count or (totals := compute_totals()).errors:
+    def complete_reply(self, reply: Aggregate, source: BlockSource) -> Aggregate:
+        """Add the totals of `delivery`. If rows do not suit its design, an exchange reports why."""
+        if self.delivery is None or reply.errors:
+            return reply
+        block_ids = set(filter(self.delivery.has_total, source.new_block_ids))
+        if not (ranges := [rows for rows in source.ranges if rows[0] in block_ids]):
+            return reply
+        result, rows = (
+            unpack_result(reply, self.create_result()),
+            source.select_ranges(ranges, None),
+        )
+        if result.failure_count or (totals := run_request(self.delivery, rows, RowCache())).errors:
             result.delivery_failure_count = 1
         else:
             result.delivery = unpack_result(totals, result.delivery)

@@ -189,7 +189,11 @@ class StoredRefit:
             ROUND_NAME, request, details=details, new_block_ids=new_ids
         )
         _record_reads(details, result.read)
-        if delivery and result.delivery and not result.delivery_failure_count:
+        if (
+            delivery
+            and result.delivery
+            and not (result.delivery_failure_count or result.unprepared_count)
+        ):
             self.parts = KnownParts(delivery, result.delivery)
         self._rounds.append(StoredRound(request, estimate, result, details))
         return self._rounds[-1]
