@@ -14,7 +14,7 @@ from fewround.cache_files import get_user_cache_directory, load_cached_value, sa
 from fewround.limits import MAXIMUM_TABLE_FILE_BYTES
 from fewround.protocol.attachments import Attachment, is_digest
 
-_CACHE_FORMAT = 3
+_CACHE_FORMAT = 4
 _CACHED_TABLE_COUNT = 16
 
 

@@ -9,6 +9,12 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from fewround.columns.logical_types import (
+    convert_extension,
+    get_column_kind,
+    get_stored_type,
+    is_honoured,
+)
 from fewround.errors import RefusalError, suggest_match
 from fewround.expressions.table_encoding import encode_table
 from fewround.limits import MAXIMUM_KEY_COUNT, MAXIMUM_TABLE_FILE_BYTES
@@ -95,7 +101,7 @@ def _list_columns(table: pa.Table, key_name: str | None = None) -> Columns:
     if table.num_rows > MAXIMUM_KEY_COUNT:
         raise ValueError(f"a table has at most {MAXIMUM_KEY_COUNT:,} keys.")
     key_name = _find_key_name(names, key_name)
-    columns = {name: _convert_column(name, table[name]) for name in (key_name, *names)}
+    columns = {name: _convert_column(table.field(name), table[name]) for name in (key_name, *names)}
     texts = columns[key_name].cast(pa.string())
     if has_only_matches(texts, _SHORT_INTEGER):  # they match rows of numbers and of text alike
         columns[key_name] = texts.cast(pa.int64())
@@ -159,9 +165,23 @@ def _check_keys_are_unconverted(name: str, keys: pa.ChunkedArray) -> None:
         )
 
 
-def _convert_column(name: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
+def _check_type(field: pa.Field) -> None:
+    """A cast would give the storage of an unsupported type, such as a period's ordinal."""
+    kind, stored_type = get_column_kind(field.type), get_stored_type(field)
+    is_supported = kind == "timestamp" or (kind != "unsupported" and is_honoured(stored_type))
+    if not (is_supported or pa.types.is_null(field.type)):
+        raise ValueError(
+            f"its column {field.name!r} has the type {stored_type or field.type}. Convert it to "
+            "text, numbers or dates, or remove it."
+        )
+
+
+def _convert_column(field: pa.Field, column: pa.ChunkedArray) -> pa.ChunkedArray:
+    _check_type(field)
     if pa.types.is_dictionary(column.type):
         column = column.cast(column.type.value_type)
+    if isinstance(column.type, pa.BaseExtensionType):
+        column = pa.chunked_array([convert_extension(column.combine_chunks())])
     kind = column.type
     if pa.types.is_floating(kind) or pa.types.is_decimal(kind):
         # Through its text, a float32 becomes its shortest decimal.
@@ -177,6 +197,4 @@ def _convert_column(name: str, column: pa.ChunkedArray) -> pa.ChunkedArray:
     if pa.types.is_timestamp(kind) and kind.tz is None:  # pandas has no type for dates
         dates = column.cast(pa.date32())
         column = dates if dates.cast(kind).equals(column) else column
-    if pa.types.is_nested(kind):
-        raise ValueError(f"its column {name!r} has the type {kind}. Remove that column.")
     return column.cast(pa.string())

@@ -3,9 +3,11 @@
 import gc
 import json
 import pickle
+import uuid
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 import fewround
@@ -285,3 +287,34 @@ def test_rating_tables_list_fixed_relativities_and_draw_no_curve_over_keys():
     np.testing.assert_allclose(fixed[ZONES.postcode.astype(int).astype(str)], ZONES.loading)
     assert rows.variable.dropna().str.startswith("I(lookup").tolist() == [True]
     assert "300 keys" in fit.render_report(fewround.evaluate(fit, NUMBERED))
+
+
+@pytest.mark.parametrize("is_file", [False, True])
+@pytest.mark.parametrize(
+    "keys",
+    [
+        pd.period_range("2031-01", periods=2, freq="M"),
+        pd.to_timedelta([1, 2], unit="D"),
+    ],
+    ids=["period", "duration"],
+)
+def test_column_of_an_unsupported_type_is_not_read_as_its_storage(tmp_path, keys, is_file):
+    frame = pd.DataFrame({"month": keys, "index": [1.0, 1.1]})
+    frame.to_parquet(path := tmp_path / "prices.parquet")
+    with pytest.raises(RefusalError, match="its column 'month' has the type"):
+        lookup_files.pack_table("prices", {"file": str(path)} if is_file else frame)
+
+
+def test_extension_type_that_no_library_has_registered_is_refused():
+    """The command line does not import pandas, so it sees a period like this."""
+    field = pa.field("month", pa.int64(), metadata={"ARROW:extension:name": "other.period"})
+    table = pa.table([[732], [1.0]], pa.schema([field, ("index", pa.float64())]))
+    with pytest.raises(RefusalError, match=r"'month' has the type other\.period"):
+        lookup_files.pack_table("prices", table)
+
+
+def test_uuid_keys_are_their_text():
+    keys = [uuid.UUID(int=1), uuid.UUID(int=2**127)]
+    stored = pa.table({"key": pa.array([key.bytes for key in keys], pa.uuid()), "zone": [1, 2]})
+    expected = lookup_files.pack_table("zones", {"key": list(map(str, keys)), "zone": [1, 2]})
+    assert lookup_files.pack_table("zones", stored).digest == expected.digest
