@@ -108,3 +108,12 @@ async def test_removed_segment_frees_its_arrays_despite_a_reference(tmp_path, mo
     assert all(array() is not None for array in arrays)
     await worker.engine.remove_segments([record.id for record in worker.records])
     assert all(array() is None for array in arrays)
+
+
+@run_in_event_loop
+async def test_rows_that_have_moved_to_another_worker_give_way(tmp_path, monkeypatch):
+    worker, ranges, _ = await start_worker(tmp_path, monkeypatch, 0.6)
+    await worker.run_job(own := ranges[::2])  # two of the cohorts
+    byte_counts = record_reads(monkeypatch)
+    assert await worker.run_job(own) == 0
+    assert byte_counts == []

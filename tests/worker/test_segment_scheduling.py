@@ -79,3 +79,16 @@ async def test_join_follows_the_build_that_has_cancelled_it(tmp_path, monkeypatc
     worker.engine._queue.release_entry(entry)
     await worker.wait_for_idle_work()
     assert [set(record.sources) for record in worker.records] == [set(ranges)]
+
+
+@run_in_event_loop
+async def test_unchanged_jobs_do_not_restart_the_build_of_replicas(tmp_path, monkeypatch):
+    worker = SegmentWorker(tmp_path, monkeypatch)
+    await worker.commit_rows(ranges := worker.write_months([0], range(2)))
+    for _ in range(4):
+        await worker.run_job(ranges)
+    worker.planner._calls[DATASET, True] = call = asyncio.create_task(asyncio.Event().wait())
+    await worker.run_job(ranges)
+    assert not call.done()
+    await worker.run_job(ranges + worker.write_months([0], [2]))
+    assert call.cancelled()

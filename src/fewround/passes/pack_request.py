@@ -54,6 +54,7 @@ class LoadRequest(_LocalRequest, frozen=True):
     """Reads and verifies the segments of the task's rows that have the columns `names`."""
 
     names: frozenset[str]
+    own_segment_ids: frozenset[str] | None = None  # the dataset's others then count as borrowed
 
     def create_result(self) -> HashResult:
         return HashResult()

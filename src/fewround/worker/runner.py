@@ -253,6 +253,8 @@ class TaskRunner:
                 if isinstance(request, PackRequest):
                     return self._pack_rows(request, rows, cache), 0
                 if isinstance(request, LoadRequest):
+                    if request.own_segment_ids is not None:
+                        self._segments.demote_segments(rows.dataset, request.own_segment_ids)
                     segments = TaskSegments(self._segments, rows.dataset, request.names, held_keys)
                     replace(rows, segments=segments).split_rows(lambda _: True)
                     return pack_result(request.create_result()), 0

@@ -126,9 +126,14 @@ class DatasetSegments:
         await self.load_rows(ranges := self.list_held_ranges(self.usage.own_ranges))
         await self.pack_missing_rows(ranges, self.create_request())
 
-    async def load_rows(self, ranges: Ranges) -> None:
+    async def load_rows(self, ranges: Ranges, has_all_rows: bool = False) -> None:
         """Read the resident arrays of the segments of `ranges`, as those that a build evicted."""
         request = LoadRequest(self.usage.get_hints().list_names())
+        if has_all_rows:
+            choices, _ = self._catalog.choose_segments(
+                ranges, lambda x: x.has_columns(request.names)
+            )
+            request = replace(request, own_segment_ids=frozenset(x.record.id for x in choices))
         division = self._catalog.divide_ranges(ranges, request.names)._replace(other_ranges=())
         if any(division.groups_by_core):
             await self._queue.run_task(division.apply_to_task(self._create_task(request)))
@@ -143,7 +148,7 @@ class DatasetSegments:
         if self.usage.costly_names:
             await self.pack_missing_rows(ranges, create_request(has_costly_columns=True))
         await self._remove_unneeded_segments()
-        await self.load_rows(ranges)
+        await self.load_rows(ranges, has_all_rows=True)
 
     async def pack_missing_rows(
         self, ranges: Ranges, request: PackRequest, template: Task | None = None

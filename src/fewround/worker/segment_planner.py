@@ -211,6 +211,8 @@ class SegmentPlanner:
         deadline = self._replica_deadlines.pop(dataset, now + _REPLICA_TIMEOUT_SECONDS)
         if is_long and now < deadline:
             self._replica_deadlines[dataset] = deadline
+            if not self._is_updating(dataset, is_replica=True):
+                self._submit_update(dataset, False)
         else:
             await self.pack_rows_now(
                 dataset,
@@ -228,7 +230,10 @@ class SegmentPlanner:
                 self._save_usages()
             self._waiting_counts[dataset] += self._is_updating(dataset)
             is_starved = self._waiting_counts[dataset] == _BUILD_JOB_COUNT - 1
-            is_due = time.monotonic() > self._next_check_times.get(dataset, 0.0)
+            check_time = self._next_check_times.get(dataset, 0.0)
+            # A routine check must not restart the current step of the replicas' build.
+            is_packing = check_time and self._is_updating(dataset, is_replica=True)
+            is_due = time.monotonic() > check_time and not is_packing
             if is_starved or is_changed or is_due:
                 self._submit_update(dataset, is_starved)
 
@@ -317,8 +322,8 @@ class SegmentPlanner:
             call = self._queue.submit_work(object(), update_segments, is_concurrent=is_starved)
             self._calls[dataset, False] = call
 
-    def _is_updating(self, dataset: str) -> bool:
-        return (dataset, False) in self._calls and not self._calls[dataset, False].done()
+    def _is_updating(self, dataset: str, is_replica: bool = False) -> bool:
+        return (dataset, is_replica) in self._calls and not self._calls[dataset, is_replica].done()
 
     @contextmanager
     def _suspend_updates(self) -> Iterator[None]:

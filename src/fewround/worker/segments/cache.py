@@ -4,7 +4,7 @@ import secrets
 import shutil
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Set
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -126,6 +126,13 @@ class SegmentCache:
                 return None
             files.append(file)
         return OpenSegment(replace(record, core_index=None), files, _create_segment(*files))
+
+    def demote_segments(self, dataset: str, own_ids: Set[str]) -> None:
+        """Let the other segments of `dataset` give way, as after a move of their rows."""
+        items = [item for item in list(self._open.values()) if item.record.dataset == dataset]
+        own_files = {file for item in items if item.record.id in own_ids for file in item.files}
+        for file in {file for item in items for file in item.files} - own_files:
+            file.is_borrowed = True
 
     def has_unchanged_rows(self, dataset: str, ranges: Iterable[RowRange]) -> bool:
         return all(self._reader.has_unchanged_rows(dataset, *rows) for rows in ranges)
