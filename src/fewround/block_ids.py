@@ -3,11 +3,12 @@
 from binascii import hexlify, unhexlify
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator
-from functools import cached_property
 from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
+
+from fewround.properties import cached_property
 
 Ids = NDArray[np.bytes_]  # an item's conversion to `bytes` would drop its trailing zeros
 Positions = NDArray[np.intp]

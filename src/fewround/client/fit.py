@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import os
 from collections.abc import Mapping
-from functools import cached_property
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -21,6 +20,7 @@ from fewround.client.frames import Comparison, create_frame
 from fewround.client.refit_text import describe_broken_limits, find_broken_limits
 from fewround.client.summary import format_fit
 from fewround.files import write_atomically
+from fewround.properties import cached_property
 from fewround.protocol.results import EvaluationResult, FitResult, RecomputationResult, encode_json
 
 if TYPE_CHECKING:

@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -19,6 +18,7 @@ from fewround.columns.logical_types import is_honoured
 from fewround.datasets.difference import Difference
 from fewround.datasets.obstacles import describe_path, report_examples
 from fewround.errors import abbreviate_names, suggest_match
+from fewround.properties import cached_property
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.schema import (
     ColumnDefinition,

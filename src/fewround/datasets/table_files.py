@@ -4,7 +4,6 @@ import posixpath
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
-from functools import cached_property
 from itertools import chain
 from typing import Any
 
@@ -12,6 +11,7 @@ from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.globs import iterate_matches
 from fewround.datasets.table_copies import Table
 from fewround.errors import abbreviate_names
+from fewround.properties import cached_property
 from fewround.protocol.block_table import Block, PackedBlocks, get_identity
 from fewround.protocol.commit import Obstacle, ObstacleCode
 from fewround.protocol.datasets import (

@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Callable, Iterator, Sequence
-from functools import cached_property
 from itertools import repeat
 from typing import Any
 
@@ -10,6 +9,7 @@ import numpy as np
 
 from fewround.columns.row_loops import gather_entries
 from fewround.expressions.operands import Array
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import Label
 
 GROUPED_INTEGER = re.compile("[1-9][0-9]{0,2}(?:[.,' \xa0\u202f][0-9]{3})+")

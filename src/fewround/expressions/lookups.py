@@ -7,7 +7,7 @@ are the default, the names of the table and of its column, and the table's diges
 import itertools
 import re
 from collections.abc import Callable
-from functools import cached_property, partial
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -37,6 +37,7 @@ from fewround.expressions.table_encoding import TableColumn
 from fewround.expressions.times import convert_to_local_times, parse_time
 from fewround.limits import MAXIMUM_KEY_COUNT
 from fewround.lru import LruCache
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import Column, ColumnKind
 

@@ -3,7 +3,6 @@
 import math
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property
 from itertools import accumulate
 from typing import Any
 
@@ -23,6 +22,7 @@ from fewround.hash_index.runs import (
     merge_entries,
     merge_runs,
 )
+from fewround.properties import cached_property
 from fewround.protocol.block_table import Block
 from fewround.protocol.hash_samples import HASH_LIMIT, Hashes
 

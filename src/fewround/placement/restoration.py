@@ -3,12 +3,12 @@
 import posixpath
 import re
 from collections.abc import Iterator
-from functools import cached_property
 
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.placement.holders import group_copies
 from fewround.placement.table_logs import is_log_prefix
+from fewround.properties import cached_property
 from fewround.protocol.commit import MissingFile, MissingFiles
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.protocol.file_table import find_file

@@ -5,7 +5,6 @@ import operator
 import os
 import shutil
 from collections.abc import Callable, Iterable, Mapping
-from functools import cached_property
 from pathlib import Path
 from typing import Any, BinaryIO, Self
 
@@ -27,6 +26,7 @@ from fewround.producer.listing import (
     list_additions,
     resolve_path,
 )
+from fewround.properties import cached_property
 from fewround.protocol.delivery_files import create_header
 
 FILE_ID_KEY = "fewround.file_id"

@@ -1,7 +1,6 @@
 """Millions of blocks as immutable columns, in the order of their identities."""
 
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
-from functools import cached_property
 from itertools import compress
 from typing import Any
 
@@ -23,6 +22,7 @@ from fewround.block_ids import (
     sort_ids,
     unpack_ids,
 )
+from fewround.properties import cached_property
 
 _REMOVED = -1  # the row count of a row that stands for a removal
 _MAXIMUM_CACHED_DETAIL_COUNT = 2**14  # each takes about 300 bytes when decoded

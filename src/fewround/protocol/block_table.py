@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from copy import copy
-from functools import cached_property
 from heapq import merge
 from itertools import islice
 from types import GenericAlias
@@ -12,6 +11,7 @@ from typing import Any, Generic, Self, TypeVar
 import msgspec
 import xxhash
 
+from fewround.properties import cached_property
 from fewround.protocol.block_map import Block as Block
 from fewround.protocol.block_map import BlockMap
 

@@ -1,12 +1,12 @@
 """Files as workers report them, and the datasets and snapshots made from them."""
 
 from collections.abc import Sequence
-from functools import cached_property
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
 from msgspec.structs import force_setattr
 
+from fewround.properties import cached_property
 from fewround.protocol.block_table import Block as Block
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks, get_identity
 from fewround.protocol.deliveries import BlockId as BlockId

@@ -5,13 +5,13 @@ earlier releases stay readable. A field without a default is always written, and
 """
 
 import math
-from functools import cached_property
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct, field
 
 from fewround.errors import Reason
+from fewround.properties import cached_property
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.design_notes import describe_design
 from fewround.protocol.impact import Impact

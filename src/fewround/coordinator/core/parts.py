@@ -2,13 +2,13 @@
 
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
-from functools import cached_property
 from itertools import chain, pairwise
 from typing import Any, TypeVar
 
 import numpy as np
 
 from fewround.coordinator.core.block_index import Indices, Records, create_records, unpack_records
+from fewround.properties import cached_property
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.packing import PackedRanges, RangeKeys, find_keys, hash_range
 

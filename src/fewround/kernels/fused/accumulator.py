@@ -32,6 +32,7 @@ from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.families.families import Family, get_family
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.codec import encode_value
 from fewround.segments.codes import repeat_row
@@ -75,7 +76,7 @@ class SegmentAccumulator:
         self._slots, self._added, self._subtracted = (create_total() for _ in range(3))
         self._differences = create_total(subtracts_zeros=True)
 
-    @functools.cached_property
+    @cached_property
     def _design_key(self) -> bytes:
         return encode_value(self._design)
 

@@ -4,7 +4,6 @@ import dataclasses
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterator, Sequence
-from functools import cached_property
 
 import numpy as np
 from msgspec.structs import replace
@@ -44,6 +43,7 @@ from fewround.model.design.periods import (
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.design.text_labels import is_time_label
 from fewround.model.families.families import get_family
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import DataError, Label
 from fewround.protocol.rows import Batch, Column
 

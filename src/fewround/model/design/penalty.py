@@ -9,7 +9,6 @@ The differences of a spline of degree 3 or more, a *curve*, may have the wrong s
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property
 
 import numpy as np
 from msgspec import structs
@@ -27,6 +26,7 @@ from fewround.model.design.kinks import Kinks
 from fewround.model.design.kinks import Mask as Mask
 from fewround.model.design.predictor_bounds import IndexArray
 from fewround.model.matrices import invert_nearly_diagonal, multiply_nearly_diagonal
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 
 # Of the initial credibility: the ridge that gives a level without claims a finite free estimate.

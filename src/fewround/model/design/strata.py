@@ -9,7 +9,6 @@ equally, so its sums follow exactly from the stored ones (see docs/method.md).
 import itertools
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 from msgspec import Struct
@@ -18,6 +17,7 @@ from msgspec.structs import replace
 from fewround.columns.float32_labels import map_shortest_decimals
 from fewround.columns.text import normalize_label
 from fewround.model.design.design import Design, Factor, Term
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import SavedBasis
 

@@ -5,13 +5,13 @@ working parameters are its coefficients. See docs/wide-factors.md.
 """
 
 from dataclasses import dataclass, replace
-from functools import cached_property
 
 import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
 from fewround.model.design.design import Design, EncodedBatch, Term, get_coefficient_transform
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 
 IndexArray = NDArray[np.intp]

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import partial
 
 import numpy as np
 from msgspec import structs
@@ -41,6 +41,7 @@ from fewround.passes.sparse_rows import (
     list_role_names,
 )
 from fewround.passes.zone_rules import list_zone_rules
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import (
     Aggregate,
     FloatArray,

@@ -1,7 +1,6 @@
 """The cross products of a sample, which give the anchor, the rank checks and the forecasts."""
 
 from dataclasses import dataclass, field
-from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,6 +23,7 @@ from fewround.passes.encoded_rows import (
     find_response_classes,
 )
 from fewround.passes.pilot.sampling import Subsample
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray, Range
 
 # exp(offset - offset_center) is formed only within this range, where its products are finite.

@@ -3,7 +3,6 @@
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from functools import cached_property
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,6 +12,7 @@ from fewround.expressions.nodes import Expression, create_column, create_constan
 from fewround.model.design.design import Design, Input, create_unscaled_variable
 from fewround.model.design.encoding import Encoder, limit_batch_rows
 from fewround.passes.contract import ColumnRequest
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.rows import Batch
 

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -31,6 +31,7 @@ from fewround.passes.sparse_rows import (
     iterate_sparse_rows,
     list_role_names,
 )
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray, Range
 from fewround.protocol.rows import Batch
 from fewround.protocol.specification import ModelSpecification

@@ -1,13 +1,13 @@
 """A covariance that is kept as a root, so that rounding makes no variance negative."""
 
 from dataclasses import dataclass, replace
-from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fewround.errors import RefusalError
 from fewround.model.matrices import multiply_nearly_diagonal
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 
 

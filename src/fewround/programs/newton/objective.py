@@ -2,7 +2,6 @@
 
 import math
 from dataclasses import dataclass, replace
-from functools import cached_property
 
 import numpy as np
 
@@ -11,6 +10,7 @@ from fewround.model.design.penalty import Penalty
 from fewround.model.design.predictor_bounds import PredictorBounds, create_predictor_bounds
 from fewround.model.families.families import Family
 from fewround.passes.pilot.sample_sums import compute_event_information
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 
 

@@ -6,7 +6,6 @@ in working parameters, as a round returns them.
 
 import math
 from dataclasses import dataclass, replace
-from functools import cached_property
 
 import numpy as np
 
@@ -19,6 +18,7 @@ from fewround.model.matrices import (
 from fewround.programs.newton.active_set import minimize_kinked_quadratic
 from fewround.programs.newton.monotonic_curves import minimize_over_curves
 from fewround.programs.newton.quadratic_model import SUM_INFLATION_LIMIT, QuadraticModel
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 
 # A coordinate whose removal changes its score by less than this share of its kink is a zero.

@@ -7,7 +7,6 @@ independent columns.
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 from scipy.linalg import qr
@@ -20,6 +19,7 @@ from fewround.model.matrices import (
     multiply_nearly_diagonal,
     transform_symmetric,
 )
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 
 # Beyond this trace of its scaled inverse, the sum of information and penalty loses too many digits.

@@ -6,13 +6,13 @@ C stands for the cross table. The inverse is then the sum of the one-factor inve
 """
 
 from collections.abc import Sequence
-from functools import cached_property
 
 import numpy as np
 from scipy import linalg, sparse
 from scipy.linalg.lapack import dpotrf, dtrtri
 
 from fewround.programs.wide.level_solver import LevelSolver, SingularMatrixError, SparseMatrix
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 
 # Of the inverse of a Schur complement that is scaled like A. A larger one is rounding error.

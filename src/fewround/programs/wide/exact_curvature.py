@@ -7,7 +7,6 @@ iteration has two exchanges: the products of the cross table, and those of its t
 
 import math
 from collections.abc import Callable
-from functools import cached_property
 
 import numpy as np
 
@@ -17,6 +16,7 @@ from fewround.programs.wide.curvature import WideCurvature
 from fewround.programs.wide.information import Information
 from fewround.programs.wide.objective import WideObjective
 from fewround.programs.wide.sums import multiply_cross_table
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
 

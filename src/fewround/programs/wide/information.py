@@ -1,7 +1,6 @@
 """The pooled information of a wide model at one estimate, and its curvature at any strengths."""
 
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 from scipy import linalg, sparse
@@ -12,6 +11,7 @@ from fewround.programs.wide.curvature import BorderedMatrix, WideCurvature
 from fewround.programs.wide.level_solver import LevelSolver, SparseMatrix
 from fewround.programs.wide.objective import WideObjective
 from fewround.programs.wide.structure import WideStructure
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 
 # Of the diagonal of the dense block. It keeps the block invertible if every cell is heavy.

@@ -1,7 +1,6 @@
 """The penalty of one wide term per unit of its strength: a ridge, or neighbours' differences."""
 
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 from scipy import sparse
@@ -11,6 +10,7 @@ from fewround.model.design.design import Design, Term
 from fewround.model.design.graphs import list_graph_labels, load_graph
 from fewround.model.design.wide_terms import IndexArray
 from fewround.programs.wide.level_solver import LevelSolver, SparseMatrix
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 
 

@@ -1,6 +1,6 @@
 """The inverse of the sparse block of the wide parameters, within their linear constraints."""
 
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -13,6 +13,7 @@ from fewround.kernels.sparse_factors import (
     solve_factorization,
 )
 from fewround.model.design.wide_terms import IndexArray
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 
 SparseMatrix = Any  # a `scipy.sparse.csr_array`

@@ -1,7 +1,6 @@
 """What a wide fit minimizes: half the deviance, plus quadratic penalties on all parameters."""
 
 from dataclasses import dataclass, replace
-from functools import cached_property
 
 import numpy as np
 from scipy import sparse
@@ -12,6 +11,7 @@ from fewround.programs.newton.objective import Objective
 from fewround.programs.wide.level_priors import LevelPrior
 from fewround.programs.wide.level_solver import SparseMatrix
 from fewround.programs.wide.structure import Block, BlockTerm, WideStructure
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 
 

@@ -1,7 +1,6 @@
 """The curvature of a wide model at given strengths, and its degrees of freedom."""
 
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 
@@ -9,6 +8,7 @@ from fewround.model.matrices import transform_symmetric
 from fewround.programs.wide.curvature import WideCurvature
 from fewround.programs.wide.information import Information
 from fewround.programs.wide.objective import WideObjective
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 
 

@@ -12,7 +12,6 @@ So the sampling error is estimated from the pairs, and is 0 once all frequencies
 import math
 from collections.abc import Iterator
 from dataclasses import replace
-from functools import cached_property
 
 import numpy as np
 from scipy.special import stdtrit
@@ -23,6 +22,7 @@ from fewround.programs.wide.accuracy import Variances, compute_variances
 from fewround.programs.wide.exact_curvature import PRECISION_BITS, ExactCurvature, sum_products
 from fewround.programs.wide.information import Information
 from fewround.programs.wide.posterior import Posterior
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
 

@@ -6,7 +6,6 @@ terms: the factor's own, and those of its parents and of its graph.
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 from msgspec import structs
@@ -18,6 +17,7 @@ from fewround.model.design.wide_terms import DesignSplit, IndexArray
 from fewround.passes.wide.level_counts import LevelCountsRequest
 from fewround.programs.wide.level_priors import LevelPrior, create_level_prior
 from fewround.programs.wide.level_solver import SparseMatrix
+from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.exchange import Steps, run_exchange
 
