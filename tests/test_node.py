@@ -30,6 +30,17 @@ async def log_messages():
 
 node.run_node("node", log_messages(), ["secret"])
 """
+RESET_NODE = """
+import asyncio
+from fewround import node
+
+async def report_errors():
+    for text in ("unable to perform operation on <TCPTransport>; the handler is closed", "other"):
+        context = {"message": "Fatal error on SSL protocol", "exception": RuntimeError(text)}
+        asyncio.get_running_loop().call_exception_handler(context)
+
+node.run_node("node", report_errors())
+"""
 STARTING_NODE = """
 import structlog
 from fewround import node
@@ -51,6 +62,12 @@ def test_messages_of_libraries_are_json_lines_without_tokens():
     ).stderr
     assert [json.loads(line)["event"] for line in log.splitlines()] == ["library_message"] * 2
     assert b"secret" not in log
+
+
+def test_write_of_uvloop_after_a_reset_is_not_logged():
+    log = subprocess.run([sys.executable, "-c", RESET_NODE], capture_output=True, check=True).stderr
+    (line,) = log.splitlines()
+    assert json.loads(line)["message"].endswith("RuntimeError: other")
 
 
 def test_stalled_log_drops_and_counts_lines(monkeypatch):

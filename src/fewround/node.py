@@ -42,7 +42,15 @@ class _LibraryLogHandler(logging.Handler):
     """A library's traceback may quote a request, whose raw text could forge an audit line."""
 
     def emit(self, record: logging.LogRecord) -> None:
-        structlog.get_logger().warning("library_message", message=self.format(record))
+        if not _is_write_after_reset(record):
+            structlog.get_logger().warning("library_message", message=self.format(record))
+
+
+def _is_write_after_reset(record: logging.LogRecord) -> bool:
+    """uvloop flushes TLS records after a peer's reset has closed the transport. Nothing is lost."""
+    error = record.exc_info[1] if record.exc_info else None
+    is_closed = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
+    return is_closed and record.getMessage().startswith("Fatal error on SSL protocol")
 
 
 def run_node(name: str, main: Coroutine[Any, Any, None], tokens: Iterable[str] = ()) -> None:
