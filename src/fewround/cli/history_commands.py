@@ -213,6 +213,12 @@ def run_dataset_vacuum(arguments: Namespace) -> int:
     if outcome["expired"] and not arguments.dry_run:
         command = f"fewround block vacuum DIRECTORY --dataset {arguments.name}"
         lines.append(f"To delete their files, run `{command}` for each copy.")
+    files = [f"{file['worker']}  {file['path']}" for file in outcome["remaining_files"]]
+    title = "Workers still have these erased files; `block vacuum` deletes only those in _retained/"
+    lines += format_section(title, files, omitted_count=outcome["omitted_count"])
+    lines += format_section(
+        "These workers did not answer, and may have others", outcome["silent_workers"]
+    )
     print_document(outcome, "\n".join(lines), arguments.json)
     return 0
 

@@ -85,6 +85,11 @@ class VacuumRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
             raise ValueError("A vacuum needs `keep`, unless it only has `erase`")
 
 
+class RemainingFile(Struct, frozen=True, gc=False):
+    worker: str
+    path: str
+
+
 class VacuumOutcome(Struct, frozen=True, kw_only=True):
     dataset: str
     dry_run: bool
@@ -92,6 +97,10 @@ class VacuumOutcome(Struct, frozen=True, kw_only=True):
     kept_count: int  # of all snapshots that are not expired
     kept: dict[str, list[str]]  # each snapshot beyond `keep`, with the references that keep it
     overridden: dict[str, list[str]]  # each of `expired` that has references, with them
+    # With `erase`, unless the dataset is in shared storage: the workers' files of erased blocks.
+    remaining_files: list[RemainingFile] = []
+    omitted_count: int = 0  # of `remaining_files`
+    silent_workers: list[str] = []  # the members that may have others
 
 
 class BlockQuery(Struct, frozen=True, forbid_unknown_fields=True):

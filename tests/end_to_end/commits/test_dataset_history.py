@@ -161,6 +161,24 @@ def test_a_delta_table_is_reverted_by_its_log(cluster, producer):
     assert producer.list_block_ids() == producer.list_block_ids("n1")
 
 
+def test_an_erasure_lists_the_copies_that_block_vacuum_leaves(cluster, producer):
+    client, name = cluster.client, producer.dataset
+    producer.commit_delivery("n1", 1)
+    content = min(producer.directory.glob("month=1/*.parquet")).read_bytes()
+    producer.commit_delivery("n2", 1, 2)
+    (copy := producer.directory / "month=1/copy.parquet").write_bytes(content)
+    expected = {"worker": producer.directory.parent.name, "path": "month=1/copy.parquet"}
+    before = client.vacuum_dataset(name, erase="month=1/*")["remaining_files"]
+    assert expected in before and any(x["path"].startswith("_retained/") for x in before)
+    vacuum_blocks(cluster, producer)
+    outcome = client.vacuum_dataset(name, erase="month=1/*")
+    assert (outcome["remaining_files"], outcome["silent_workers"]) == ([expected], [])
+    words = "dataset", "vacuum", name, "--erase", "month=1/*"
+    assert "month=1/copy.parquet" in cluster.run_command(*words).stdout
+    copy.unlink()
+    assert client.vacuum_dataset(name, erase="month=1/*")["remaining_files"] == []
+
+
 def test_a_tagged_fit_is_recomputed_until_an_erasure(cluster, producer, tmp_path):
     client, name = cluster.client, producer.dataset
     snapshots = [producer.commit_delivery(f"n{night}", 1, night) for night in (2, 3, 4, 5)]

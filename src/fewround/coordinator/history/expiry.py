@@ -1,6 +1,7 @@
 """Which snapshots a vacuum expires, and which blocks only expired snapshots have."""
 
 import asyncio
+import posixpath
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence, Set
 
@@ -10,27 +11,32 @@ from fewround.block_ids import pack_ids
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.history.listings import group_tags
 from fewround.coordinator.models.records import list_result_snapshots
+from fewround.datasets.copies import get_file_identity
 from fewround.datasets.globs import match_globs
 from fewround.errors import abbreviate_names
 from fewround.key_sets import NO_KEYS, KeySet
 from fewround.protocol.api import FINAL_STATES
 from fewround.protocol.block_table import Block
-from fewround.protocol.datasets import Snapshot
-from fewround.protocol.history import VacuumOutcome, VacuumRequest
+from fewround.protocol.datasets import Inventory, Snapshot
+from fewround.protocol.history import RemainingFile, VacuumOutcome, VacuumRequest
+from fewround.protocol.truncation import TruncatedList
 from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
 
 
 async def vacuum_dataset(
     repository: Repository, name: str, request: VacuumRequest
-) -> VacuumOutcome:
-    """Expire snapshots as `request` states. The caller holds the dataset's commit lock."""
+) -> tuple[VacuumOutcome, Set[str]]:
+    """Expire snapshots as `request` states, and also return the ids of the erased blocks.
+
+    The caller holds the dataset's commit lock.
+    """
     dataset = repository.datasets[name]
     if request.parent not in (None, "none", *dataset.snapshots):
         raise ApiError("conflict", f"Dataset {name!r} has no snapshot {request.parent!r}.")
-    erased = await _find_erased_snapshots(repository, dataset, request.erase)
+    erased, block_ids = await _find_erased_snapshots(repository, dataset, request.erase)
     if request.dry_run:
-        return _plan_vacuum(repository, request, erased, dataset)
+        return _plan_vacuum(repository, request, erased, dataset), block_ids
     outcomes = []
 
     def expire_snapshots(current: DatasetRecord) -> DatasetRecord:
@@ -39,7 +45,31 @@ async def vacuum_dataset(
         return _mark_expired(current, set(outcome.expired))
 
     await repository.update_dataset(name, expire_snapshots)
-    return outcomes[0]
+    return outcomes[0], block_ids
+
+
+def add_remaining_files(
+    outcome: VacuumOutcome,
+    dataset: DatasetRecord,
+    block_ids: Set[str],
+    inventories: Mapping[str, Inventory],
+) -> VacuumOutcome:
+    """Return `outcome` with the files of `block_ids`, which include copies that a plan has made."""
+    files = TruncatedList[RemainingFile](lambda file: f"{file.worker}\0{file.path}")
+    for worker, inventory in inventories.items():
+        paths = {
+            posixpath.normpath(file.path)
+            for file in inventory.files
+            if get_file_identity(file) in block_ids
+        }
+        files.add_items(RemainingFile(worker, path) for path in paths)
+    answering = {worker for worker, inventory in inventories.items() if not inventory.stall_reason}
+    return replace(
+        outcome,
+        remaining_files=files.list_items(),
+        omitted_count=files.omitted_count,
+        silent_workers=sorted(set(dataset.members) - answering),
+    )
 
 
 def list_unfinished_jobs(repository: Repository, name: str) -> defaultdict[str, list[str]]:
@@ -108,13 +138,13 @@ def _mark_expired(dataset: DatasetRecord, snapshot_ids: Set[str]) -> DatasetReco
 
 async def _find_erased_snapshots(
     repository: Repository, dataset: DatasetRecord, globs: Sequence[str]
-) -> set[str]:
-    """Return the snapshots with a block that matches one of `globs` and that the latest lacks.
+) -> tuple[set[str], set[str]]:
+    """Return the snapshots with blocks that `globs` match and the latest lacks, and those blocks.
 
     A block that matches by its path in one snapshot is erased under its other paths too.
     """
     if not globs:
-        return set()
+        return set(), set()
     matches: dict[str, set[str]] = {glob: set() for glob in globs}  # the ids of each
 
     def record_matches(blocks: Iterable[Block]) -> None:
@@ -131,7 +161,7 @@ async def _find_erased_snapshots(
     async for snapshot, _ in _iterate_changes(repository, dataset):
         if await asyncio.to_thread(any, map(snapshot.has_block, erased_ids)):
             snapshot_ids.add(snapshot.id)
-    return snapshot_ids
+    return snapshot_ids, erased_ids
 
 
 def _select_removed_ids(matches: Mapping[str, Set[str]], latest: Snapshot | None) -> set[str]:

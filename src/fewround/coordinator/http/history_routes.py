@@ -12,7 +12,7 @@ from fewround.coordinator import catalog
 from fewround.coordinator.commits.steps import run_commit
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.history import listings
-from fewround.coordinator.history.expiry import vacuum_dataset
+from fewround.coordinator.history.expiry import add_remaining_files, vacuum_dataset
 from fewround.coordinator.history.reverts import create_revert
 from fewround.coordinator.history.settings import alter_dataset, check_deletion
 from fewround.coordinator.history.tags import add_tag, remove_tag
@@ -173,10 +173,17 @@ async def _vacuum_dataset(request: web.Request, leader: Leader) -> web.Response:
     vacuum: VacuumRequest = await read_body(request, leader)
     if vacuum.dry_run:
         name = get_dataset_name(request, leader)
-        return create_json_response(await vacuum_dataset(leader.repository, name, vacuum))
-    fields = {"keep": vacuum.keep, "expire_results": vacuum.expire_results, "erase": vacuum.erase}
-    async with _change_dataset(request, leader, "dataset_vacuumed", **fields) as name:
-        return create_json_response(await vacuum_dataset(leader.repository, name, vacuum))
+        outcome, block_ids = await vacuum_dataset(leader.repository, name, vacuum)
+    else:
+        fields = {key: getattr(vacuum, key) for key in ("keep", "expire_results", "erase")}
+        async with _change_dataset(request, leader, "dataset_vacuumed", **fields) as name:
+            outcome, block_ids = await vacuum_dataset(leader.repository, name, vacuum)
+    if block_ids and not (dataset := leader.repository.datasets[name]).shared:
+        inventories = await leader.driver.scan_dataset(name)
+        outcome = await asyncio.to_thread(
+            add_remaining_files, outcome, dataset, block_ids, inventories
+        )
+    return create_json_response(outcome)
 
 
 async def _classify_blocks(request: web.Request, leader: Leader) -> web.Response:
