@@ -8,6 +8,8 @@ At 24020163, 310 passed with their triggers and 308 as controls. The others are 
 Its coordinator refused the truncated store, but also printed a traceback, at a load average of about 80. The text was not kept, and 55
 further runs printed none, so the cause is unknown.
 
+At 1275512c, 311 passed with their triggers, that script among them, and at cbc15062, 308 passed as controls. All others are listed below.
+
 A script that stops in its set-up proves nothing. So an adapted copy of each ran in both modes at 0d260101, with the options in the tables.
 All pass, except [one](#one-expectation-has-changed). "Control" means that only the control stops. Tests are below `tests/`, and a
 scenario is in `datasets/scenarios`.
