@@ -27,8 +27,10 @@ def run_process() -> None:
 
     _buffer_standard_output()
     exit_code = main()
-    if is_request_command and exit_code == 0:  # `main` has flushed the output
-        os._exit(0)
+    # Finalization would crash a worker's daemon thread that is inside Arrow or deltalake.
+    is_worker = sys.argv[1:2] == ["worker"] and sys.argv[2:3] != ["drain"]
+    if is_worker or (is_request_command and exit_code == 0):  # `main` has flushed the output
+        os._exit(exit_code)
     sys.exit(exit_code)
 
 

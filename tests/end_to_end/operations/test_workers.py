@@ -3,6 +3,7 @@
 import json
 import socket
 import subprocess
+import sys
 import urllib.error
 import urllib.request
 from contextlib import ExitStack
@@ -69,6 +70,22 @@ def test_a_second_worker_with_one_name_is_listed_and_is_not_ready(cluster, tmp_p
         cluster.kill("coordinator-1")
         wait_until(lambda: read_health(port, "/readyz") == "not_connected")
         assert read_health(port, "/healthz") == "alive"
+
+
+def test_a_terminated_worker_does_not_finalize_its_interpreter(cluster, tmp_path):
+    """The exit handler stands for a thread in native code, which finalization would crash."""
+    script = "import atexit, os; atexit.register(os.abort); import fewround.__main__ as main"
+    path = tmp_path / "worker.toml"
+    path.write_bytes(format_toml(cluster.create_worker_settings("w0")))
+    cluster.kill("w0")
+    with ExitStack() as stack:
+        (port,) = stack.enter_context(reserve_ports(1))
+        words = "worker", "--config", path, "--health-address", f"127.0.0.1:{port}"
+        command = [sys.executable, "-c", f"{script}; main.run_process()", *words]
+        stack.callback((process := stack.enter_context(subprocess.Popen(command))).kill)
+        wait_until(lambda: read_health(port, "/readyz") == "ready")
+        process.terminate()
+        assert process.wait(60) == 0
 
 
 def test_each_cause_of_a_rejection_and_a_missing_worker_are_printed(cluster):
