@@ -112,7 +112,8 @@ describes the present product. Add each new entry to this index, and mark the en
 | [The column cache and its memory](column-cache.md) | Current, except that [Fewer caches, and one store](derived-store.md) removes the reservation |
 | [Columns on disk, and a commit that keeps its columns](columns-on-disk.md) | Superseded by [Fewer caches, and one store](derived-store.md), except for a commit that packs no segment |
 | [Packed segments: their format and their builder](packed-segments.md) | Current |
-| [The life of a segment in a worker](segment-lifecycle.md) | Current |
+| [The life of a segment in a worker](segment-lifecycle.md) | Current, except for what the next entry changes |
+| [Segments beyond the cache, and a worker's peak memory](segment-memory.md) | Current |
 | [What a night costs a worker](night-cost.md) | Current |
 | [Fewer caches, and one store](derived-store.md) | Current |
 | [Row layouts](row-layouts.md) | Superseded by [Packed segments](packed-segments.md) |

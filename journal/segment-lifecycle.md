@@ -129,6 +129,8 @@ scanned a replica's million in every pass. Borrowed rows without a segment are p
 
 ## Memory
 
+[Segments beyond the cache](segment-memory.md) has since replaced the admission, the reservation and the collection that follow.
+
 Resident segments count against the column cache, and are admitted part by part. A dataset's own segments never displace each other, and always displace borrowed ones. At first a takeover
 counted as a use, so on [100 machines](where-time-goes.md) replicas displaced own rows in memory, and could not be evicted from the disk for an hour.
 A refit from stored sums may open no segment, so the idle work also renews the times of the own ones on disk.

@@ -117,3 +117,14 @@ async def test_rows_that_have_moved_to_another_worker_give_way(tmp_path, monkeyp
     byte_counts = record_reads(monkeypatch)
     assert await worker.run_job(own) == 0
     assert byte_counts == []
+
+
+@run_in_event_loop
+async def test_full_cache_closes_the_replicas_of_an_earlier_takeover(tmp_path, monkeypatch):
+    monkeypatch.setattr(residency, "_RESIDENT_SECONDS", 0.0)
+    worker, ranges, _ = await start_worker(tmp_path, monkeypatch, 0.9)
+    held = worker.write_months([4], MONTHS)
+    await worker.run_job(ranges)
+    await worker.run_job(held, None, False, borrowed_block_ids=tuple(rows[0] for rows in held))
+    await worker.run_job(ranges)
+    assert [record.core_index for record in worker.records] == [0] * len(COHORTS) + [None]

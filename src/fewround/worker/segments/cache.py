@@ -33,7 +33,7 @@ from fewround.worker.segments.records import (
     SegmentRecord,
     SourceDigest,
 )
-from fewround.worker.segments.residency import OpenSegment, divide_memory, record_use
+from fewround.worker.segments.residency import OpenSegment, divide_memory, is_displaced, record_use
 from fewround.worker.segments.task_memory import DiskGuard
 
 # A segment of a worker's own rows evicts entries that are unused for this long. Those of replicas
@@ -258,6 +258,9 @@ class SegmentCache:
         self._open[opened.record.id], self._dataset = opened, opened.record.dataset
         if is_new or any(file.missing_bytes for file in opened.files):
             self._divide_memory()
+            for item in list(self._open.values()):
+                if item is not opened and is_displaced(item):
+                    self._close_segment(item.record.id)
         for file in opened.files:
             file.load_arrays()
 

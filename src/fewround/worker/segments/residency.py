@@ -35,8 +35,14 @@ class _Rank(IntEnum):
 def record_use(files: Iterable[BufferFile], is_borrowed: bool) -> None:
     now = time.monotonic()
     for file in files:
-        is_unused = now - file.use_time >= _RESIDENT_SECONDS
-        file.is_borrowed, file.use_time = is_borrowed and (file.is_borrowed or is_unused), now
+        file.is_borrowed = is_borrowed and (file.is_borrowed or _is_unused(file, now))
+        file.use_time = now
+
+
+def is_displaced(item: OpenSegment) -> bool:
+    """Return whether it is borrowed, unused and not all resident, so its samples should go too."""
+    main = item.files[0]
+    return main.is_borrowed and main.missing_bytes > 0 and _is_unused(main, time.monotonic())
 
 
 def divide_memory(segments: Iterable[OpenSegment], limit_bytes: int, dataset: str) -> None:
@@ -47,7 +53,7 @@ def divide_memory(segments: Iterable[OpenSegment], limit_bytes: int, dataset: st
     now, ranks = time.monotonic(), dict[BufferFile, tuple[_Rank, bool]]()
     for item in segments:
         for file in item.files:
-            is_unused = now - file.use_time >= _RESIDENT_SECONDS
+            is_unused = _is_unused(file, now)
             if item.record.is_in_memory:
                 rank = _Rank.IN_MEMORY
             elif file.is_borrowed:
@@ -68,3 +74,7 @@ def divide_memory(segments: Iterable[OpenSegment], limit_bytes: int, dataset: st
                 file.limit_arrays(max(limit_bytes, 0) * size // max(remaining_bytes, 1))
             limit_bytes -= size - file.missing_bytes
             remaining_bytes -= size
+
+
+def _is_unused(file: BufferFile, now: float) -> bool:
+    return now - file.use_time >= _RESIDENT_SECONDS
