@@ -49,30 +49,34 @@ So the idle work names the own segments after each job, and the others give way.
 |---|---|
 | A builder and its record flow referred to each other | The callback belongs to a separate object. Both forced collections are deleted |
 | A recursive closure in a fit's sample referred to the segment. So a removed segment stayed until a full collection, which a worker seldom runs | It is a plain function, and a removed segment drops its arrays whatever refers to it |
-| A builder reserved its memory only against columns. New and borrowed segments could take the same space | It reserves against both, beyond 512 MiB that all builders of a core share. The idle work then loads what was evicted |
+| A builder reserved its memory only against columns. New and borrowed segments could take the same space | It reserves against both, beyond 512 MiB that all builders of a core share. What was evicted is loaded afterwards |
 | Each replica that had served a takeover kept its samples | A full cache closes it after a minute |
 
 The second cause appeared only once the collections were gone: two joins then took the worker to 4.1 GiB. A count of the live buffers found it.
 
 | Peak in GiB, with a cache of 2.05 GB | Before | After |
 |---|---|---|
-| The first commit | 2.83 | 1.87 |
-PEAKS
+| The first commit's builds | 2.83 | 1.87 |
+| The first fits of 50 models, and two of their nights | Not measured | 2.78 |
+| 50 models with a full cache, while the replicas are packed | Not measured | 2.64 |
+| The same, in a night beside a join of all rows | Not measured | 3.08 |
 
-A commit now leaves two thirds of its segments on disk, and loads them in 0.2 to 1.1 core-seconds of idle time. A fit that follows at once reads them itself.
+A commit loads its segments only after its last builder has ended, which makes its peak that of the loaded worker, about 2.0. Leaving that to idle time made an
+immediate first fit 0.4 core-seconds slower.
 
 ## New months
 
 Each night of the benchmark adds 4 million policies with one month. They cannot merge with anything, and take 75 MB. So the growth of the merged rows on 100 machines came from the data.
 
 A real month has the same policies. We therefore committed 20 months, and delivered the other four one at a time. Each adds 17 million merged rows to 50 million, until every second one causes a join.
-No join succeeded:
+The joins had five faults:
 
 | Fault | Change |
 |---|---|
 | A registered model's build cancelled the idle work, which only the next job resubmitted | The build resubmits it |
 | The join's size was estimated from the latest segment, a single month, and so five times too high for the disk quota | The estimate uses the best merged segment |
 | A large segment's slots passed through the builder's table before any row of the new months arrived. 237 million rows gave 43 million merged ones, instead of about 36 | Segments are added in stages of whole series, which fit in the table |
+| Eight jobs without idle time made the join run beside them, so a night of 50 models took 65 s instead of 27 | A join waits ten minutes for idle time |
 | Tasks preferred an old segment, which has more rows for each slot, and then read its join for the new months | A segment is removed once later ones with the same columns have all of its rows |
 
 | After four months | Segments, GB | A fit, core-seconds | Read by that fit, GB |
@@ -80,5 +84,6 @@ No join succeeded:
 | Before | 2.6 | 1.7 | 1.6 |
 | After | 1.6 | 1.1 | 0 |
 
-The last fit of both runs was checked. A join of all rows takes 19 core-seconds of idle time, of which the stages cost about a quarter. A join after every month would save 29% of each pass in half of
+The last fit of both runs was checked. A join of all rows takes 19 core-seconds of idle time, against about 14 without stages. Beside the old segments its builder has the least memory, so its
+parts are smaller, and a fit costs 1.1 where it costs 0.9 after a first commit of all months. A join after every month would save 29% of each pass in half of
 the months, and double that work. A delivery of a few series in each night would then rewrite large segments nightly, so the threshold stays at 1.5.

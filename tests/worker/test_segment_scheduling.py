@@ -37,7 +37,7 @@ async def test_job_that_packs_its_rows_ends_the_build_of_a_restart(tmp_path, mon
 @pytest.mark.parametrize("is_long", [False, True])
 async def test_long_build_of_a_models_replicas_waits_for_idle_time(tmp_path, monkeypatch, is_long):
     monkeypatch.setattr(segment_planner, "_PROMPT_REPLICA_ROW_COUNT", (4 - is_long) * ROW_COUNT)
-    monkeypatch.setattr(segment_planner, "_REPLICA_TIMEOUT_SECONDS", 0.5)
+    monkeypatch.setattr(segment_planner, "_IDLE_TIMEOUT_SECONDS", 0.5)
     worker = SegmentWorker(tmp_path, monkeypatch)
     await worker.commit_rows(ranges := worker.write_months([0], range(4)))
     await worker.run_job(ranges)
@@ -92,3 +92,27 @@ async def test_unchanged_jobs_do_not_restart_the_build_of_replicas(tmp_path, mon
     assert not call.done()
     await worker.run_job(ranges + worker.write_months([0], [2]))
     assert call.cancelled()
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("timeout_seconds", [0.0, 600.0])
+async def test_busy_core_packs_every_month_and_joins_after_a_timeout(
+    tmp_path, monkeypatch, timeout_seconds
+):
+    monkeypatch.setattr(segment_planner, "_IDLE_TIMEOUT_SECONDS", timeout_seconds)
+    worker = SegmentWorker(tmp_path, monkeypatch)
+    await worker.commit_rows(ranges := worker.write_months([0], range(4)))
+    entry = worker.engine._queue.add_entry((5, 0.0))
+    async with asyncio.timeout(120):
+        for month in (4, 5):
+            ranges += worker.write_months([0], [month])
+            while await worker.run_job(ranges, waits_for_idle_work=False):
+                pass
+        while timeout_seconds == 0 and len(worker.records) > 1:
+            await worker.run_job(ranges, waits_for_idle_work=False)
+    assert min(record.merged_share for record in worker.records) == pytest.approx(
+        1 / 4 if timeout_seconds else 1 / 6, rel=0.01
+    )
+    worker.engine._queue.release_entry(entry)
+    await worker.wait_for_idle_work()
+    assert len(worker.records) == 1

@@ -126,7 +126,9 @@ class DatasetSegments:
         await self.load_rows(ranges := self.list_held_ranges(self.usage.own_ranges))
         await self.pack_missing_rows(ranges, self.create_request())
 
-    async def load_rows(self, ranges: Ranges, has_all_rows: bool = False) -> None:
+    async def load_rows(
+        self, ranges: Ranges, template: Task | None = None, has_all_rows: bool = False
+    ) -> None:
         """Read the resident arrays of the segments of `ranges`, as those that a build evicted."""
         request = LoadRequest(self.usage.get_hints().list_names())
         if has_all_rows:
@@ -136,19 +138,21 @@ class DatasetSegments:
             request = replace(request, own_segment_ids=frozenset(x.record.id for x in choices))
         division = self._catalog.divide_ranges(ranges, request.names)._replace(other_ranges=())
         if any(division.groups_by_core):
-            await self._queue.run_task(division.apply_to_task(self._create_task(request)))
+            task = division.apply_to_task(self._create_task(request, template))
+            await self._queue.run_task(task, task.rank)
 
-    async def update_own_segments(self, is_concurrent: bool) -> None:
+    async def update_own_segments(self, is_concurrent: bool, may_join: bool) -> None:
         await self._refresh_catalog()
         ranges = self.list_held_ranges(self.usage.own_ranges)
         create_request = partial(self.create_request, is_concurrent=is_concurrent)
         await self.pack_missing_rows(ranges, create_request())
-        if self.usage.is_settled:
+        if may_join and self.usage.is_settled:
             await self.compact_rows(ranges, create_request())
         if self.usage.costly_names:
             await self.pack_missing_rows(ranges, create_request(has_costly_columns=True))
         await self._remove_unneeded_segments()
-        await self.load_rows(ranges, has_all_rows=True)
+        if not is_concurrent:
+            await self.load_rows(ranges, has_all_rows=True)
 
     async def pack_missing_rows(
         self, ranges: Ranges, request: PackRequest, template: Task | None = None

@@ -45,7 +45,7 @@ _BUILD_JOB_COUNT = 8
 _URGENT_RESPONSE_COUNT = 8
 _BORROWING_JOB_COUNT = 4  # likewise, for rows that may return to their owner
 _PROMPT_REPLICA_ROW_COUNT = 2**24  # for each core: a few nights' rows, which take two seconds
-_REPLICA_TIMEOUT_SECONDS = 600.0  # for which more rows than that wait for idle time
+_IDLE_TIMEOUT_SECONDS = 600.0  # for which a join, or more replicas than that, wait for idle time
 
 
 class SegmentPlanner:
@@ -70,6 +70,7 @@ class SegmentPlanner:
         self._waiting_counts = Counter[str]()  # by dataset: the jobs since an update was submitted
         self._borrowing_jobs = LruCache[Ranges, set[str]](16)  # by the rows that they have decoded
         self._replica_deadlines: dict[str, float] = {}  # by dataset
+        self._join_deadlines: dict[str, float] = {}  # by dataset
         self._erased_ids: set[str] = set()  # of the segments that wait for their rewrite
         self._build_lock = asyncio.Lock()  # of the builds that do not wait for idle time
         self._claims_lock = asyncio.Lock()  # so that the rounds of all models find the late claims
@@ -178,8 +179,7 @@ class SegmentPlanner:
         if isinstance(request, PackRequest):
             await self.refresh_catalog()
             if request.adds_rows:
-                load = partial(self.get_dataset(task.dataset).load_rows, task.ranges)
-                self._queue.submit_work((task.dataset, "load"), load)
+                await self.get_dataset(task.dataset).load_rows(task.ranges, task)
         elif any(division.groups_by_core) and not (reply.saved_row_count or request.is_stored):
             hints, known_count = get_segment_hints(request), len(self.catalog.records)
             await self.refresh_catalog()
@@ -208,7 +208,7 @@ class SegmentPlanner:
         ranges = segments.list_replica_ranges()
         missing = segments.list_missing_ranges(ranges, segments.create_request(is_replica=True))
         is_long = count_rows(missing) > _PROMPT_REPLICA_ROW_COUNT * self.catalog.core_count
-        deadline = self._replica_deadlines.pop(dataset, now + _REPLICA_TIMEOUT_SECONDS)
+        deadline = self._replica_deadlines.pop(dataset, now + _IDLE_TIMEOUT_SECONDS)
         if is_long and now < deadline:
             self._replica_deadlines[dataset] = deadline
             if not self._is_updating(dataset, is_replica=True):
@@ -299,20 +299,31 @@ class SegmentPlanner:
                 self._queue.submit_work(object(), pack_rows, is_concurrent=True)
 
     def _submit_update(self, dataset: str, is_starved: bool) -> None:
-        """An update that is waiting or running is not replaced, but repeats itself."""
+        """An update that is waiting or running is not replaced, but repeats itself.
+
+        A run of many models starves it, and must not share the core with a join.
+        """
+        now, may_join = time.monotonic(), True
+        if is_starved:
+            may_join = now >= self._join_deadlines.setdefault(dataset, now + _IDLE_TIMEOUT_SECONDS)
 
         async def update_segments() -> None:
             while dataset in self._outdated_datasets:
                 self._outdated_datasets.remove(dataset)
                 costly_names = set((segments := self.get_dataset(dataset)).usage.costly_names)
-                await segments.update_own_segments(is_starved)
+                await segments.update_own_segments(is_starved, may_join)
                 if costly_names != segments.usage.costly_names:
                     self._save_usages()
+            if not may_join:
+                del self._calls[dataset, False]
+                self._submit_update(dataset, False)
+                return
+            self._join_deadlines.pop(dataset, None)
             work = partial(self._pack_replicas, dataset)
             self._calls[dataset, True] = self._queue.submit_work(object(), work)
 
         self._outdated_datasets.add(dataset)
-        self._next_check_times[dataset] = time.monotonic() + _CHECK_INTERVAL_SECONDS
+        self._next_check_times[dataset] = now + _CHECK_INTERVAL_SECONDS
         if is_starved:
             self._cancel_updates()
         if not self._is_updating(dataset):
