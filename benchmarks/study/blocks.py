@@ -6,19 +6,24 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
-from fewround.columns.operations import get_values
+from fewround.columns.operations import get_float_values, get_values
 from fewround.kernels.selection import select_rows
+from fewround.kernels.sums import compute_gradient
+from fewround.model.families.families import get_family
 from fewround.passes.binding.levels import RowTotals
+from fewround.passes.encoded_rows import compute_column_sums
 from fewround.passes.execution import run_request
 from fewround.passes.newton.sums import SumsRequest
 from fewround.passes.pilot.local_fits import PilotRequest
-from fewround.passes.pilot.sampling import Sample, Sampler, Subsample
+from fewround.passes.pilot.sampling import ExactScores, Sample, Sampler, Subsample
 from fewround.passes.row_cache import RowCache, get_encoding_key
+from fewround.passes.segment_sample import choose_segment_intervals
 from fewround.protocol.aggregate import merge_aggregates, pack_result, unpack_result
 from fewround.protocol.codec import encode_value
 from fewround.protocol.rows import Column
 
 BATCH_ROW_COUNT = 2**20
+RARE_LEVEL_SHARE = 1 / 256  # of a segment's sample, for each level that is rarer
 
 
 class RowBlock(RowCache):
@@ -70,23 +75,31 @@ class CellBlock(RowBlock):
         self.batches = [replace(self.batches[0], weights=Column("float", 1.0 * self.frequencies))]
         self.sampled_row_count = 0
 
+    def choose_intervals(self, design, sampling, claim_count):
+        """Return the sampling interval of the rows without a claim, and that of the others."""
+        sampler = Sampler(design, sampling, self.row_count)
+        if claim_count > max(sampler.event_allowance, sampler.event_share * self.row_count):
+            return sampler.interval, math.ceil(claim_count * sampler.interval / self.row_count)
+        return sampler.interval, 1
+
+    def list_sampled_rows(self, counts, intervals):
+        """Return the indices and weights of a sample with `counts` copies of the distinct rows."""
+        indices = np.flatnonzero(counts)
+        return indices, (counts * intervals)[indices]
+
     def draw_sample(self, design, sampling):
         generator, rows = np.random.default_rng(self.seed), self.batches[0]
-        sampler = Sampler(design, sampling, self.row_count)
-        interval = sampler.interval
         is_claim = get_values(rows.response) > 0
-        claim_count, claim_interval = self.frequencies @ is_claim, 1
-        if claim_count > max(sampler.event_allowance, sampler.event_share * self.row_count):
-            claim_interval = math.ceil(claim_count * interval / self.row_count)
-        intervals = np.where(is_claim, float(claim_interval), float(interval))
+        claim_count = self.frequencies @ is_claim
+        interval, claim_interval = self.choose_intervals(design, sampling, claim_count)
+        intervals = np.where(is_claim, claim_interval, interval).astype(float)
         remaining = generator.binomial(self.frequencies, 1 / intervals)
         self.sampled_row_count = int(remaining.sum())
         subsamples = []
         for subsample_count in range(sampling.subsample_count, 0, -1):
             counts = generator.binomial(remaining, 1 / subsample_count)
             remaining = remaining - counts
-            indices = np.flatnonzero(counts)
-            weights = (counts * intervals)[indices]
+            indices, weights = self.list_sampled_rows(counts, intervals)
             batch = replace(select_rows(rows, indices), weights=Column("float", weights))
             segments = np.zeros(len(indices), np.uint8)
             subsamples.append(Subsample(batch, weights, segments) if len(indices) else None)
@@ -107,6 +120,45 @@ class CellBlock(RowBlock):
         elif isinstance(request, SumsRequest):
             result.sample_row_count = self.sampled_row_count
         return pack_result(result)
+
+
+class PackedCellBlock(CellBlock):
+    """Imitates a worker with segments: its sample is far sparser, and every score is exact."""
+
+    def choose_intervals(self, design, sampling, claim_count):
+        row_count, boosts = self.row_count, np.ones(len(self.frequencies))
+        for codes in map(get_values, self.batches[0].factors):
+            shares = np.bincount(codes, self.frequencies)[codes] / row_count
+            boosts = np.maximum(boosts, RARE_LEVEL_SHARE / shares)
+        intervals = choose_segment_intervals(design, sampling, row_count, row_count, claim_count)
+        return [np.maximum(interval / boosts, 1) for interval in intervals]
+
+    def list_sampled_rows(self, counts, intervals):
+        """Equal rows stay separate, since the forecast of the rounds reads their intervals."""
+        return np.arange(len(counts)).repeat(counts), intervals.repeat(counts)
+
+    def draw_sample(self, design, sampling):
+        sample = replace(super().draw_sample(design, sampling), segment_row_count=self.row_count)
+        if not sampling.has_exact_score:
+            return sample
+        return replace(sample, find_exact_scores=lambda: self.create_scores(design, sampling))
+
+    def create_scores(self, design, sampling):
+        rows, count = self.batches[0], sampling.subsample_count
+        generator = np.random.default_rng([self.seed, 1])
+        parts = generator.multinomial(self.frequencies, [1 / count] * count).T
+        responses = get_float_values(rows.response)
+        response_sums = np.array([compute_column_sums(design, rows, x * responses) for x in parts])
+        family = get_family(design.specification)
+        return ExactScores(response_sums, lambda x: compute_gradient(design, family, x, [rows]), 0)
+
+    def iterate_thinned_rows(self, source, design, sampling, share):
+        yield self.batches[0], 1.0
+
+    def compute(self, request):
+        reply = super().compute(request)
+        self.sample_key = self.sample = None  # the samples of all workers would not fit in memory
+        return reply
 
 
 @dataclass

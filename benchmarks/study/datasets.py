@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from scipy import special, stats
 
-from benchmarks.study.blocks import CellBlock, Driver, RowBlock
+from benchmarks.study.blocks import CellBlock, Driver, PackedCellBlock, RowBlock
 from fewround.model.design.design import Design
 from fewround.model.families.families import get_family
 from fewround.programs.binding.binding import bind_design
@@ -50,8 +50,8 @@ class Dataset:
 
 def create_dataset(setting, replicate):
     generator = create_random(zlib.crc32(repr(setting).encode()), replicate)
-    create = {"rows": create_rows, "cells": create_cells, "freMTPL2freq": read_real_rows}
-    return create[setting.form](setting, generator)
+    create = {"rows": create_rows, "freMTPL2freq": read_real_rows}.get(setting.form, create_cells)
+    return create(setting, generator)
 
 
 def create_population(setting, rare_share=None):
@@ -106,8 +106,9 @@ def create_cells(setting, generator):
     distinct["claim_count"] = np.tile(claim_counts, CELL_COUNT)
     design, rows = encode_table(create_specification(setting), create_table(distinct))
     seeds = generator.integers(2**63, size=setting.worker_count)
+    block_class = PackedCellBlock if setting.form == "packed cells" else CellBlock
     blocks = [
-        CellBlock(rows, counts.ravel(), seed)
+        block_class(rows, counts.ravel(), seed)
         for counts, seed in zip(frequencies, seeds, strict=True)
     ]
     totals = {"claim_count": pooled @ claim_counts, "exposure": pooled.sum(1) * columns["exposure"]}

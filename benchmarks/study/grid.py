@@ -62,7 +62,7 @@ TAIL_DEVIATIONS = (1.0, 1.5, 2.0)
 
 @dataclass(frozen=True)
 class Setting:
-    form: str  # "rows", "cells" (the compressed form) or "freMTPL2freq"
+    form: str  # "rows", "cells" (the compressed form), "packed cells" or "freMTPL2freq"
     worker_count: int
     block_row_count: int  # the mean
     claim_rate: float  # claims per row

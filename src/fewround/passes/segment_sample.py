@@ -49,6 +49,22 @@ def can_sample_segment(design: Design, selection: SegmentSelection) -> bool:
     )
 
 
+def choose_segment_intervals(
+    design: Design, sampling: Sampling, row_count: int, selected_count: int, event_count: float
+) -> tuple[int, int]:
+    """Return the sampling interval of all rows, and that of the events."""
+    share = min(max(selected_count / sampling.segment_task_row_count, MINIMUM_SEGMENT_SHARE), 1.0)
+    drawn_count = share * sampling.segment_row_count
+    product = sampling.has_exact_score * len(design.parameter_names) * event_count
+    interval = max(
+        min(sampling.interval, row_count / sampling.minimum_row_count),
+        selected_count / max(drawn_count, math.sqrt(_CORRECTED_SAMPLE_FACTOR * product)),
+        row_count / _MAXIMUM_DRAWN_ROW_COUNT,
+        compute_minimum_interval(design, sampling, row_count),
+    )
+    return round_interval(interval), round_interval(min(event_count / drawn_count, interval))
+
+
 def draw_segment_sample(
     design: Design,
     sampling: Sampling,
@@ -68,18 +84,11 @@ def draw_segment_sample(
     if drawn_interval > 1 and 0 < selected_count < _MINIMUM_SELECTED_ROW_COUNT * drawn_interval:
         return None
     sampler = Sampler(design, sampling, row_count)
-    share = min(max(selected_count / sampling.segment_task_row_count, MINIMUM_SEGMENT_SHARE), 1.0)
-    drawn_count = share * sampling.segment_row_count
     event_count: float = sum(map(count_sparse_rows, (item.segment for item in selections), names))
     event_count *= selected_count / sum(item.segment.row_count for item in selections)
-    product = sampling.has_exact_score * len(design.parameter_names) * event_count
-    interval = max(
-        min(sampling.interval, row_count / sampling.minimum_row_count),
-        selected_count / max(drawn_count, math.sqrt(_CORRECTED_SAMPLE_FACTOR * product)),
-        drawn_interval,
-        compute_minimum_interval(design, sampling, row_count),
+    interval, event_interval = choose_segment_intervals(
+        design, sampling, row_count, selected_count, event_count
     )
-    event_interval = round_interval(min(event_count / drawn_count, interval))
 
     def add_rows(rows: CountedBatch, are_events: bool = False) -> None:
         for batch, encoded, intervals in iterate_encoded_rows(design, [rows]):
@@ -89,9 +98,7 @@ def draw_segment_sample(
         """A draw is stratified, so the errors of its random halves would be opposite."""
         count = sampling.subsample_count
         for index in range(count):
-            rows = sample_rows(
-                segment, has_entry, count * round_interval(interval), names, True, index
-            )
+            rows = sample_rows(segment, has_entry, count * interval, names, True, index)
             for _, encoded, intervals in iterate_encoded_rows(design, [rows] if rows else []):
                 sampler.add_subsample_batch(encoded, intervals / count, index)
 
@@ -101,7 +108,7 @@ def draw_segment_sample(
         has_entry = segment.select_entries(is_selected)
         if sampling.has_exact_score:
             add_separate_draws(segment, has_entry, column_names)
-        elif rows := sample_rows(segment, has_entry, round_interval(interval), column_names):
+        elif rows := sample_rows(segment, has_entry, interval, column_names):
             add_rows(rows)
         if list_role_names(segment, column_names, *SPARSE_ROLES) and (
             rows := sample_sparse_rows(segment, is_selected, event_interval, column_names)
