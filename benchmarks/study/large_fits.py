@@ -42,7 +42,6 @@ def measure_fit(setting, replicate):
     return {
         "variant": setting.variant,
         "size": f"{setting.worker_count} × {setting.block_row_count:,} at {setting.claim_rate}",
-        "exchanges": dict(cost.exchange_counts),
         "exchange_count": cost.exchange_counts.total(),
         "round_count": cost.exchange_counts["round"],
         "pilot_drift": np.abs((result.manifest.pilot.estimate - expected) / errors).max(),
@@ -75,7 +74,6 @@ def main():
     tasks = itertools.product(settings, range(arguments.replicates))
     with multiprocessing.get_context("spawn").Pool(arguments.processes) as pool:
         frame = pd.DataFrame(pool.starmap(measure_fit, tasks, chunksize=1))
-    print(frame.to_string())
     for column in ("size", "variant"):
         rows = [describe_fits(*item) for item in frame.groupby(column, sort=False)]
         print(format_table(f"By {column}", [*rows, describe_fits("all", frame)]))

@@ -10,6 +10,7 @@ from benchmarks.study.__main__ import main
 from benchmarks.study.blocks import CellBlock, Driver, RowBlock
 from benchmarks.study.datasets import create_dataset, encode_table
 from benchmarks.study.grid import create_setting
+from benchmarks.study.large_fits import measure_fit
 from benchmarks.study.reference import has_finite_estimate
 from benchmarks.study.replicates import Replicate, run_replicate
 from benchmarks.study.runner import read_records
@@ -55,6 +56,12 @@ def test_tasks_with_singular_cross_products_need_no_refinement(variant):
     assert pilot["unconverged_fit_count"] == 0
     assert "refinement" not in pilot["exchange_counts"]
     assert ("pilot" in pilot["exchange_counts"]) == (variant == "partitioned")
+
+
+def test_fit_of_packed_cells_has_a_summary_and_one_round():
+    fit = measure_fit(create_setting(("packed cells", 16, 400_000_000), 0.005), 0)
+    assert fit["is_certified"]
+    assert (fit["exchange_count"], fit["round_count"]) == (2, 1)
 
 
 def test_tasks_too_small_to_sample_fit_around_the_shared_anchor():
