@@ -424,12 +424,9 @@ class Leader:
         With standbys, exactly half suffice if one of them has just followed a leader of this store:
         a rolling restart can elect a process before it has any `live_terms`.
         """
-        holders = {
-            worker
-            for dataset in self.repository.datasets.values()
-            for worker in dataset.members
-            if worker in (dataset.committed_members or ())
-        }
+        holders: set[str] = set()
+        for dataset in self.repository.datasets.values():
+            holders |= set(dataset.members).intersection(dataset.committed_members or ())
         admitted = holders & self._admitted.keys()
         if self._has_standbys and admitted & self._recent_followers:
             return 2 * len(admitted) >= len(holders)
