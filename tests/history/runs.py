@@ -213,10 +213,12 @@ def run_local(
             nightly.workload.stop_clients()
         workload.stop_clients()
         workload.refit_models()  # so that the next refits find stored sums on the disks
-        if cluster.has_small_limits:
-            wait_for_checkpoint(cluster)
         injector.run_episode([injector.inject_total_kill])
         workload.refit_models()
+        if cluster.has_small_limits:  # a second kill, after which a checkpoint must be loaded
+            wait_for_checkpoint(cluster)
+            injector.run_episode([injector.inject_total_kill])
+            workload.refit_models()
         injector.run_episode([injector.inject_total_state_loss])
         workload.refit_models()
         workload.read_final_state()
