@@ -33,7 +33,10 @@ The required 1.5 times 0.5.0 would be 0.18 on three cores, of which the kernel a
 ## Open
 
 - One worker takes two whole rounds, where 0.5.0 took a score and a round.
-- A `where` on a number scans every slot in each round. 0.5.0 kept the selected rows of a job, so it is faster if they are few.
+- A `where` on a number scans every slot in each round. 0.5.0 kept the selected rows of a job, so it is faster if they are few. The rounds now keep
+  the condition's value in each slot, which took the case of `features.py` from 0.80 of 0.5.0's speed to 1.0. With 11% of 50 million policy-months, a repeated fit takes about 0.2 core-seconds against 0.07,
+  for which 0.5.0 first idles for 5.7. A compacted copy of the part would need new cells, to keep the bound on the addends.
+- The case `credibility` has 0.79 to 0.92 of 0.5.0's speed. Its strength changes by just over 0.2% between the rounds, so it takes a third.
 - Packing costs as much as decoding and hashing: 70 ns for each row of DuckDB's files beside 82, and 67 beside 73 for pyarrow's. So that writer has no cost of its own,
   and a first commit alone stays slower than in 0.5.0 unless the table is wide.
 - `evaluate` reads the files. Its merged rows would need a row for each exposure, which is a third of all rows, so I estimate a gain of only 3 times. Folds and holdouts depend on an identifier, which no merged row has.

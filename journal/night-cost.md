@@ -22,6 +22,33 @@ summed each such segment again without the restated files, decoded those, and lo
 
 One case remains. If a replica hashes a restated file and then keeps it, the owner sums that file's segment again without it.
 
+## New pages
+
+With 50 million policy-months on a worker, a night's file of 694,000 rows and 70 columns took 165 to 210 ms, against 52 ms in a loop that decodes and hashes the same file.
+I first blamed Python's cost for each column. But the time was inside the compiled page loop, even for columns of a few kilobytes. After each build the pool had returned its
+free pages, and the virtual machine's host had taken them back. A decoded file fills 70 MB, so their first touch cost about 2 ms for each megabyte.
+
+| Change | Hashes and late claims of one new and one restated file, ms |
+|---|---|
+| Before | 330, 418 |
+| The pool keeps up to 256 MiB of the cache's free capacity | 236, 237 |
+| A night's cached columns always replace those of packed rows, so that later nights need no new pages either | 184, 228; 220, 245 in another run |
+
+Each figure is one night. The second change is within their noise, since the first commit had left enough pages for a few nights. A worker whose cache is full, or that has just started, still touches new pages.
+
+A file now takes about 80 ms in a worker, and a new table of claims 65 ms for each segment. In a loop the file takes 65 ms:
+
+| Part | ms |
+|---|---|
+| The page loop, mostly zstd | 26 |
+| Reading and verifying the bytes | 4 |
+| Python and NumPy for 70 columns, of which no function has 3 ms | 21 |
+| The row hashes | 10 |
+| The digests and the rows with claims | 4 |
+
+One compiled call for each mostly constant column would save at most 10 ms, and was not built. Nor was a reply that precedes the new table of claims, which would need a second task.
+On 800 workers, a night's restated files must go to the owners of their segments. By the Poisson distribution, the busiest of those gets four or five.
+
 ## Many models
 
 Each of 50 models sent tasks whose fixed costs exceeded their arithmetic. Now one timer samples the memory of all tasks, models share their choice of

@@ -27,6 +27,7 @@ in each case. If it reports any error, the task reads the files, so a refusal ke
 | Statistics of a partly selected segment, without `argmin`, which copies a read-only array | 1.9 | 0.3 |
 | Exact knots of 50 million rows, with conditions on periods evaluated once for each file | 2.2 | 0.37 |
 | The coordinator's cache of knots, moments and level totals, for a second fit | 0.37, in four exchanges | No exchange |
+| A new `where` on a number, with 50 million rows: one pass for all 15 inputs, instead of one for each | 1.3 to 1.5 | 0.45 |
 
 The first search for knots still takes four exchanges.
 

@@ -38,3 +38,16 @@ partial score if it is too large. It grows with the events over the square of th
 So the summary has the score from 5 billion rows on. On one real worker it took 61 to 82 ms, which is the former summary and the score together.
 
 A task sums no score if it has a level with fewer than 8 claims. The bias of its own anchor would need a further score anyway. Other links, penalized and wide models keep the separate exchange.
+
+## Smaller datasets
+
+With the threshold removed, one worker with 400 million policy-months also needed only one round. At 50 million the forecast asked for a partial score, so the first score was wasted.
+A denser sample would probably remove that, and I estimate a gain of a fifth for independent rows. The threshold stays for two reasons:
+
+- The summary must then wait for 98% of the rows. On fewer than 50 workers that is all of them, so a paused worker would delay both exchanges.
+- With few workers, one level of under 100 claims leaves too much noise in the extrapolation. Real portfolios of that size usually have one.
+
+## The second kernel
+
+A new shape of model compiles a kernel for the score and one for the round. A worker now compiles the second after its reply to the score, while it would wait for the others.
+With 0.15 s between the exchanges, the first round of three new shapes took 45 to 52 ms instead of 93 to 104. The first kernel, which takes about 50 ms, is still on the critical path.
