@@ -37,7 +37,9 @@ partial score if it is too large. It grows with the events over the square of th
 
 So the summary has the score from 5 billion rows on. On one real worker it took 61 to 82 ms, which is the former summary and the score together.
 
-A task sums no score if it has a level with fewer than 8 claims. The bias of its own anchor would need a further score anyway. Other links, penalized and wide models keep the separate exchange.
+A task sums no score if it has a level with fewer than 8 claims. The bias of its own anchor would need a further score anyway. That includes a level that it lacks: in the study's
+sorted and partitioned data, about 95 of 104 workers first summed a score that the repeated local fits then discarded. Workers whose rows follow different models still waste it.
+Other links, penalized and wide models keep the separate exchange.
 
 ## Smaller datasets
 

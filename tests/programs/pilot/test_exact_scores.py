@@ -19,7 +19,7 @@ from tests.support.segments import build_source_segment
 TASK_COUNT, POLICY_COUNT, MONTH_COUNT = 4, 40_000, 6
 SETTINGS = Settings(sampling_interval=64, minimum_sample_row_count=1)
 HINTS = SegmentHints(
-    key_names=frozenset({"region", "age"}),
+    key_names=frozenset({"region", "age", "branch"}),
     measure_names=frozenset({"exposure"}),
     response_names=frozenset({"claims"}),
     numeric_names=frozenset({"age"}),
@@ -37,6 +37,7 @@ def create_task(index, packed_month_count):
         exposures = np.where(generator.random(POLICY_COUNT) < 0.05, 0.5, 1.0)
         claims = generator.poisson(0.03 * exposures * np.exp(ages - 0.5 * (regions == "b")))
         columns = {"region": regions, "age": ages, "exposure": exposures, "claims": claims}
+        columns["branch"] = f"branch-{index}"
         sources.append(create_source(pd.DataFrame(columns), f"task-{index}-month-{month}"))
     return sources, build_source_segment(sources[:packed_month_count], HINTS)
 
@@ -92,9 +93,10 @@ def test_rows_without_a_segment_keep_their_sampling_noise(enable_exact_scores):
         (BINOMIAL | {"link": "probit"}, None),
         (BINOMIAL | {"formula": "I(claims == 0) ~ region + age"}, None),
         (POISSON | {"formula": "claims ~ region + C(age < 0.0007)"}, None),
+        (POISSON | {"formula": "claims ~ branch + age"}, None),
         (POISSON, 0),
     ],
-    ids=["other_link", "positive_without_claims", "sparse_level", "no_halves"],
+    ids=["other_link", "positive_without_claims", "sparse_level", "absent_levels", "no_halves"],
 )
 def test_summary_sums_no_score_that_it_cannot_use(enable_exact_scores, monkeypatch, model, order):
     expected, _, _ = fit_tasks(model, order)

@@ -167,8 +167,9 @@ class SummaryRequest(SampleRequest[SummaryResult], frozen=True):
 
 
 def _has_sparse_cell(bounds: PredictorBounds, sums: SampleSums) -> bool:
-    """Return whether a cell with rows has a response total that is worth too few events."""
+    """Return whether a cell has too few events. It has none if the rows are sorted by its term."""
     shares = bounds.sum_cells(sums.response_sums) / sums.response_total
     has_rows = bounds.sum_cells(sums.gram @ bounds.constant) > 1e-12 * sums.weight_total
     is_sparse = shares * sums.class_counts.min() < _MINIMUM_CORRECTED_EVENT_COUNT
-    return bool((bounds.is_indicator & has_rows & is_sparse).any())
+    exists = has_rows | (bounds.cell_parameters >= 0)  # in some task
+    return bool((bounds.is_indicator & exists & is_sparse).any())
