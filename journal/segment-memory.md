@@ -59,7 +59,7 @@ The second cause appeared only once the collections were gone: two joins then to
 | The first commit's builds | 2.83 | 1.87 |
 | The first fits of 50 models, and two of their nights | Not measured | 2.78 |
 | 50 models with a full cache, while the replicas are packed | Not measured | 2.64 |
-| The same, in a night beside a join of all rows | Not measured | 3.08 |
+| A night of 50 models beside a join of all rows | Not measured | 3.08 |
 
 A commit loads its segments only after its last builder has ended, which makes its peak that of the loaded worker, about 2.0. Leaving that to idle time made an
 immediate first fit 0.4 core-seconds slower.
