@@ -49,6 +49,7 @@ So the idle work names the own segments after each job, and the others give way.
 |---|---|
 | A builder and its record flow referred to each other | The callback belongs to a separate object. Both forced collections are deleted |
 | A recursive closure in a fit's sample referred to the segment. So a removed segment stayed until a full collection, which a worker seldom runs | It is a plain function, and a removed segment drops its arrays whatever refers to it |
+| A failed task's error was in a cycle with its frames. A night replaced four files during a restart's build, and the four lost builders took the worker to 4.0 GiB | The runner drops the tracebacks once it has logged them, and a step omits the files that are known to be gone. The same night peaks at 2.5 |
 | A builder reserved its memory only against columns. New and borrowed segments could take the same space | It reserves against both, beyond 512 MiB that all builders of a core share. What was evicted is loaded afterwards |
 | Each replica that had served a takeover kept its samples | A full cache closes it after a minute |
 

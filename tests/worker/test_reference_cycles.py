@@ -8,9 +8,11 @@ from contextlib import contextmanager
 
 import pytest
 
+from fewround.passes.pack_request import PackRequest
 from fewround.segments.builder import SegmentBuilder
+from fewround.segments.format import SegmentHints
 from fewround.worker.segments.files import PackingError
-from tests.support.segment_workers import SegmentWorker, get_path
+from tests.support.segment_workers import SegmentWorker, draw_month, get_path
 from tests.support.stores import run_in_event_loop
 
 
@@ -87,6 +89,24 @@ async def test_cancelled_or_failed_build_needs_no_collection(tmp_path, monkeypat
         await asyncio.wait([call])
         assert call.cancelled() if error is None else call.result() is None
         assert await asyncio.to_thread(is_freed.wait, 30)
+
+
+@run_in_event_loop
+async def test_build_that_loses_a_file_needs_no_collection(tmp_path, monkeypatch):
+    worker, packers, add_batch = SegmentWorker(tmp_path, monkeypatch), [], SegmentBuilder.add_batch
+
+    def add_and_record(builder, batch):
+        add_batch(builder, batch)
+        packers.append(weakref.ref(builder._packer or builder))
+
+    monkeypatch.setattr(SegmentBuilder, "add_batch", add_and_record)
+    ranges = worker.write_months([0], range(4))
+    worker.data.write_file(get_path(0, 3), draw_month(0, 3, claim_version=1))
+    request = PackRequest(SegmentHints(), frozenset("yabcx"))
+    with disable_collections():
+        reply = await worker.engine.run_task(worker.create_task(request, ranges))
+        assert reply.block_id == ranges[3][0]
+        assert [item() for item in packers] == [None] * 3
 
 
 @contextmanager

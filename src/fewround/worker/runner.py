@@ -131,15 +131,10 @@ class TaskRunner:
                 logger.error("read_timed_out", job_id=task.token.job_id)
                 message = f"a read took more than {READ_TIMEOUT_SECONDS:.0f} s; check its disk"
                 return TaskFailure(task.token, task.index, None, message)
-        except BlockUnavailableError as error:
-            logger.warning("block_unavailable", block_id=error.block_id, error=error.message)
-            return TaskFailure(task.token, task.index, error.block_id, error.message)
-        except OutputWriteError as error:
-            logger.warning("output_not_written", job_id=task.token.job_id, error=str(error))
-            return TaskFailure(task.token, task.index, None, str(error))
         except Exception as error:
-            logger.exception("task_failed", job_id=task.token.job_id)
-            return TaskFailure(task.token, task.index, None, describe_error(error))
+            failure = _report_failure(task, error)
+            _drop_tracebacks(error)
+            return failure
         finally:
             loop = asyncio.get_running_loop()
             if isinstance(inspect_request(task.request), PackRequest):
@@ -286,6 +281,23 @@ class TaskRunner:
             assert request.hashing is not None
             return run_request(request.hashing, rows, cache, self._get_key)
         return pack_result(result)
+
+
+def _report_failure(task: Task, error: Exception) -> TaskFailure:
+    if isinstance(error, BlockUnavailableError):
+        logger.warning("block_unavailable", block_id=error.block_id, error=error.message)
+        return TaskFailure(task.token, task.index, error.block_id, error.message)
+    if isinstance(error, OutputWriteError):
+        logger.warning("output_not_written", job_id=task.token.job_id, error=str(error))
+        return TaskFailure(task.token, task.index, None, str(error))
+    logger.exception("task_failed", job_id=task.token.job_id)
+    return TaskFailure(task.token, task.index, None, describe_error(error))
+
+
+def _drop_tracebacks(error: BaseException | None) -> None:
+    """An error is part of reference cycles, in which its frames would keep their arrays."""
+    while error:
+        error.__traceback__, error = None, error.__context__
 
 
 def _uses_column_cache(task: Task) -> bool:

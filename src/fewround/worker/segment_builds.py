@@ -202,10 +202,10 @@ class DatasetSegments:
         former_records = self.list_records()
         known_ids = {record.id for record in former_records}
         known_buffers = {buffer for record in former_records for buffer in record.buffers}
-        for step in division.list_steps():
+        for step in map(self.list_held_ranges, division.list_steps()):
             reply = await self._queue.run_task(replace(task, ranges=step), task.rank)
             while isinstance(reply, TaskFailure) and reply.block_id in {rows[0] for rows in step}:
-                step = tuple(rows for rows in step if rows[0] != reply.block_id)  # it has changed
+                step = self.list_held_ranges(rows for rows in step if rows[0] != reply.block_id)
                 reply = await self._queue.run_task(replace(task, ranges=step), task.rank)
             await self._refresh_catalog()
             for record in self.list_records():
