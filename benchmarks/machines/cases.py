@@ -33,11 +33,11 @@ class Cases:
         self._requests = []
 
     def run_commit(self):
-        """A scan commits a later night, and any night for a release without deliveries."""
-        self._client.create_dataset(DATASET, self._arguments.workers, 2)
-        options, night = {}, self._arguments.night
+        """A release without deliveries commits a scan."""
+        settings, options = {}, {}
         if hasattr(Client, "run_models"):
-            options = {"delivery_name": f"night-{night}"} if night else self._get_commit_options()
+            settings, options = {"require_deliveries": True}, self._get_commit_options()
+        self._client.create_dataset(DATASET, self._arguments.workers, 2, **settings)
         with self._time_request():
             self._client.commit_dataset(DATASET, **options)
 
