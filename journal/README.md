@@ -183,6 +183,7 @@ These decide nothing, and hold for the release that they examined.
 - [Thirty nights of real input](thirty-nights.md)
 - [Checking the commit of deliveries](delivery-checks.md)
 - [The history checker](history-checker.md)
+- [The promises of 0.6.0, checked under faults](promise-check.md)
 - [Faults found by reading the coordinator and the worker](coordinator-audit.md)
 - [Review of the tests that changed for 0.5.0](changed-tests-0.5.0.md)
 - [The fault tests that release 0.6.0 changed](changed-tests-0.6.0.md)
