@@ -71,9 +71,10 @@ was below 10⁻⁸, the rounding error of that component made conjugate gradient
 ## Open
 
 Exposures that are log-normal with a deviation of 2.5, on 6,000 rows and 1,200 × 1,200 levels, need about 38 iterations for each solution. That is 2,200 exchanges and 9 s
-of CPU time on a frame. The tester measured 76 s on a busy cluster.
+of CPU time on a frame. The tester measured 76 s on a busy cluster. An `xfail` test counts the exchanges of a smaller case: 1,118, against 173 with similar exposures.
 
 | Option | Outcome |
 |---|---|
 | Block conjugate gradients | 4 to 14 iterations for wide batches, but most solutions have one or two columns: 1,780 exchanges and 6.2 s. Dropped |
 | The diagonal of the Schur complement as a preconditioner | 23 iterations instead of 49, on the dense matrix. Not built |
+| Products with the identity | Three exchanges would do, but they are the cross table. Rejected |

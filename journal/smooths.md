@@ -63,7 +63,18 @@ Of the 0.78, the pass `laplace` takes 0.20, three rounds 0.19, the summary and t
 That pass costs 900 ns for each row in NumPy, against 260 for a round. Even without it the fit would take 0.58 s, so 20 times needs
 local bases in every pass and a faster search together. Neither is built.
 
-The credibility search, in three later alternating runs, took 7.6 (8.5) s against 105 (106) of 0.5.0.
+A kernel for the Laplace term then cut that pass by 30%, and a pass no longer hashes the surface's splines for each part of a batch. Together they took the fit from
+0.88 (0.93) to 0.72 (0.77) s, as medians of about ten fits in each of three alternating runs. Three runs beside `bam`, at a load of 52, still gave only 7.5 times.
+
+The profile shows why 20 is out of reach. Outside all passes over rows, the coordinator uses 0.2 s, mostly for seven searches and nine requests of 148 kB, and a worker 0.08 s.
+
+| Option | Outcome |
+|---|---|
+| One margin of the surface as a factor of its 73 values | An equivalent design took 170 ns for each row instead of 199. Not built |
+| A tighter bound on a step's change of a smooth's predictor | The second round's bound on the standard errors is 3%, so it might save the third round. Not built, since it changes the proof |
+| Omit the Laplace term from 500 events for each degree of freedom | It would save about 0.2 s here, and leave no margin to the limit of 0.05 standard errors. Rejected |
+
+The credibility search, in three alternating runs on one core, took 7.2 (7.3) s against 99 (100) of 0.5.0.
 
 What did not help:
 
@@ -119,6 +130,10 @@ second for one without.
 | `s(age) + s(value) + ti(age, value)` | 0; 0 | 1; 0 | 4; 4 | 4; 4 | 4; 4 | 4; 4 |
 
 The plain product `age * value` is also refused from 10⁷ on. The columns of `ti` cannot be shifted, since that would add main effects.
+
+The limit falls with the number of rows. An independent tester (a model) found `s(age)` refused for a claim-free outlier at 1,500 times the range among 700,000
+rows, and not among 200,000. That fit converges, with a drift bound of 10⁻⁶. The bound on the score's rounding, times the outlier's large variance, apparently keeps the bound on the
+standard errors above 1%. A proof that leaves out saturated rows would fix it, and is not built. The case has an `xfail` test.
 
 One of the three cases stays refused: a claim-free outlier at 10⁸ in `s`. Its predictor is −4.9·10⁸ at the maximum, where the condition number is 2·10¹² and rounding
 moves it by hundreds in each round. mgcv stops at a predictor of −91. Every such failure is now one refusal, which names the outlier and a `clip()`.

@@ -79,29 +79,30 @@ parameters, for which it reserves 315, and by 394 MiB with 230, for which it res
 
 ## Measurements
 
-`benchmarks/wide_factors.py`, with 10 million rows and 10,000 × 3,000 levels on 3 workers, median (worst) of 3, at a load of 14 to 38. The large
+`benchmarks/wide_factors.py`, with 10 million rows and 10,000 × 3,000 levels on 3 workers, median (worst) of 3, at a load of 19 to 59. The large
 cases have 40,000 × 10,000 levels: with 50 million rows on one worker, or 4 million on three for BYM. Drifts and errors are against the
-exact pooled fit, with the whole cross table. Every strength that was compared was within 0.03% of its exact update.
+exact pooled fit, with the whole cross table. Every strength that was compared was within 0.02% of its exact update, or 0.19% for `large`.
 
 | Case | Rounds (allowed) | Product exchanges | Bound | Drift | Largest error of a standard error | Seconds | MB from a worker |
 |---|---|---|---|---|---|---|---|
-| `random` | 7 (10) | 2 | 0.0056 | 6e-7 | 0.05% | 2.60 (2.78) | 5.8 |
-| `by-region` | 7 (10) | 2 | 0.0055 | 7e-7 | 0.05% | 2.34 (2.37) | 3.0 |
-| `unscaled` | 6 (7) | 2 | 0.0012 | 9e-6 | 0.08% | 2.45 (2.46) | 5.8 |
-| `nested` | 7 (10) | 2 | 0.0090 | 6e-7 | 0.05% | 2.19 (2.32) | 5.9 |
-| `bym` | 8 (10) | 2 | 0.0006 | 6e-8 | 0.05% | 3.84 (4.02) | 6.0 |
-| `unshrunk` | 7 (9) | 4 | 0.0083 | 4e-4 | 0.08% | 2.58 (2.65) | 5.9 |
-| `fleets` | 8 (14) | 15 | 0.0018 | 1e-7 | 0.21% | 4.60 (4.72) | 9.8 |
-| `large` | 7 (9) | 2 | 0.0037 | Not compared | | 9.9 (10.5) | 21.6 |
-| `large-unshrunk` | 7 | 4 | 0.0080 | Not compared | | 11.5 (12.0) | 21.8 |
-| `large-bym` | 6 | 2 | 0.0012 | Not compared | | 9.7 (10.3) | 28.5 |
+| `random` | 7 (10) | 2 | 0.0058 | 7e-7 | 0.05% | 2.53 (2.67) | 5.8 |
+| `by-region` | 7 (10) | 2 | 0.0059 | 8e-7 | 0.05% | 2.22 (2.30) | 3.0 |
+| `unscaled` | 6 (7) | 2 | 0.0008 | 8e-6 | 0.08% | 2.27 (2.32) | 5.8 |
+| `nested` | 7 (10) | 2 | 0.0090 | 6e-7 | 0.05% | 2.56 (2.65) | 5.9 |
+| `bym` | 8 (10) | 2 | 0.0006 | 6e-8 | 0.05% | 3.32 (3.75) | 6.0 |
+| `unshrunk` | 7 (9) | 4 | 0.0085 | 5e-4 | 0.08% | 2.62 (2.81) | 5.9 |
+| `fleets` | 8 (14) | 15 | 0.0018 | 1e-7 | 0.21% | 4.48 (4.52) | 9.8 |
+| `large` | 7 (9) | 2 | 0.0035 | 4e-7 | 0.04% | 11.5 (11.5) | 21.6 |
+| `large-unshrunk` | 7 | 4 | 0.0076 | Not compared | | 13.5 (13.7) | 21.8 |
+| `large-bym` | 6 | 2 | 0.0017 | Not compared | | 12.1 (12.2) | 28.5 |
 
-The comparison of `large` was stopped after 11 minutes. Before the products, it had given a drift of 5e-7 and errors within 0.10%.
+The product exchanges were counted in an earlier run. The comparison of `large` takes about 10 minutes, and was of a fit on three cores.
 
 The rounds exclude the exchanges of products, each of which reads all rows and costs about as much as a round without a border. They made
 `fleets` slower, from 2.7 s, and added 2.7 MB to `large`. The target of 22 MB for 50 million rows is met, with little margin. `large-bym` has few claims, so it
-needs a third border. The coordinator peaked at 733 MiB with 50,000 parameters, and at 1,119 MiB with the 90,000 of `large-bym`.
+needs a third border. So did 50 million policy-months of `jobs/book.py` with 257,000 claims, whose one worker sent 37.6 MB.
+The coordinator peaked at 745 MiB with 50,000 parameters, and at 1,232 MiB with the 90,000 of `large-bym`.
 
-The [peers](../docs/performance.md#wide-factors) alternated with the cluster: glmmTMB took 147 times as long, `bam`
-121 and pyfixest 26. glum takes almost four minutes, so its one run was earlier, and is 160 times the present time. The requirement was 20 and the goal 50.
+The [peers](../docs/performance.md#wide-factors) alternated with the cluster: glmmTMB took 151 times as long, `bam`
+120, glum 46 and pyfixest 26. The requirement was 20 and the goal 50.
 R had Debian's reference BLAS.

@@ -104,8 +104,8 @@ had its own copy, which is 4.5 GB for 800 workers, and a TLS connection keeps a 
 | A draining request counts as a heartbeat, and a worker encodes a large reply in a thread | Neither delays the answer to a probe. The gain in hedges was not measured |
 | Byte planes are interleaved in chunks, and those of zeros are skipped | 16 ms instead of 20 for a border |
 
-`wide_replies.py territory --real-rows 10000000 --task-seconds 2`, with the leader, three relays and the emulator on four cores, took 116 s in one run, before the last
-change. The leader and its relays peaked at 2.1 GiB, and used 44 and 130 CPU seconds. The replies were equal, so the cross table was 800 times too sparse, and the fit needed 11 products instead of 2.
+`wide_replies.py territory --real-rows 10000000 --task-seconds 2`, with the leader, three relays and the emulator on four cores, took 116 s before the last
+change, and 115 s after it. The leader and its relays peaked at 2.15 GiB, and used 38 and 131 CPU seconds. The replies were equal, so the cross table was 800 times too sparse, and the fit needed 11 products instead of 2.
 
 A first emulation repeated the claims too. That multiplies each level's noise, and the fit was stopped after 15 rounds. The benchmark now divides the claims by the number of workers.
 

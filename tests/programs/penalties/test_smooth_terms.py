@@ -269,6 +269,17 @@ def test_curve_with_a_claim_free_outlier_fits():
     assert verify_on_frame(fewround.fit(rows, "claims ~ s(value)"), rows) == []
 
 
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the rounding bound grows with rows")
+def test_curve_of_many_rows_with_a_claim_free_outlier_fits():
+    generator = np.random.default_rng(0)
+    ages = generator.integers(18, 86, 700_000)
+    rows = pd.DataFrame(
+        {"age": ages, "n": generator.poisson(0.03 * np.exp(0.3 * np.sin(ages / 9)))}
+    )
+    rows.loc[0] = 99_999, 0
+    assert fewround.fit(rows, "n ~ s(age)").verify() == []
+
+
 def test_surface_with_a_claim_free_outlier_converges():
     generator, count = np.random.default_rng(3), 20_000
     age, mileage = generator.integers(18, 80, count), generator.gamma(4, 3000, count).round()
