@@ -188,7 +188,8 @@ async def test_round_of_a_refit_finds_late_claims_in_their_segments(
     main_buffers = {record.buffers[0] for record in worker.records}
     restated = worker.write_months([1], [4, 5], claim_version=1)
     ranges = (*ranges[:-3], ranges[-2], *restated)
-    task = worker.create_task(request := create_stored_request(worker), ranges)
+    request, new_ids = create_stored_request(worker), tuple(rows[0] for rows in restated)
+    task = worker.create_task(request, ranges, new_block_ids=new_ids)
     commits = [asyncio.create_task(worker.commit_rows(restated, False))] if is_hashed_here else []
     reply, *_ = await asyncio.gather(worker.service.run_task(task), *commits)
     result = unpack_result(reply.aggregate, request.create_result()).result
@@ -197,6 +198,16 @@ async def test_round_of_a_refit_finds_late_claims_in_their_segments(
     assert not others
     assert {choice.record.buffers[0] for choice in choices} == main_buffers
     assert all(choice.is_selected.all() for choice in choices)
+
+
+@run_in_event_loop
+async def test_round_of_a_refit_seeks_no_late_claims_in_moved_rows(create_worker):
+    worker = create_worker()
+    await worker.run_job(ranges := await commit_months(worker))
+    ranges, worker.decoded_row_count = ranges[1:] + worker.write_months([2], MONTHS), 0
+    task = worker.create_task(request := create_stored_request(worker), ranges)
+    await worker.planner.divide_task(task, request)
+    assert worker.decoded_row_count == 0
 
 
 def create_stored_request(worker):

@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from fewround.kernels.fused.accumulator import SegmentAccumulator
 from fewround.segments import record_flow
 from fewround.segments.sampling import sample_rows, sample_uniformly
 from fewround.worker.segments import cache, groups, residency, task_memory
@@ -90,7 +91,7 @@ async def test_samples_read_a_part_five_times_however_many_columns_they_have(tmp
     worker.settings["cache_bytes"] = 2**10
     await worker.restart_process()
     (record,), byte_counts = worker.records, record_reads(monkeypatch)
-    with TaskMemory(None, Mock()).activate(nullcontext):
+    with TaskMemory(None, Mock(), nullcontext).activate(nullcontext):
         segment = worker.engine._segments.open_segment(record, nullcontext, False).segment
         is_selected, names = segment.entries.row_counts > 0, segment.plan.list_names("key")
         for name in names:
@@ -128,3 +129,20 @@ async def test_full_cache_closes_the_replicas_of_an_earlier_takeover(tmp_path, m
     await worker.run_job(held, None, False, borrowed_block_ids=tuple(rows[0] for rows in held))
     await worker.run_job(ranges)
     assert [record.core_index for record in worker.records] == [0] * len(COHORTS) + [None]
+
+
+@run_in_event_loop
+async def test_part_that_a_task_reads_beside_a_builder_evicts_as_much(tmp_path, monkeypatch):
+    monkeypatch.setattr(task_memory, "_KEPT_BYTES", 2**16)
+    worker, ranges, _ = await start_worker(tmp_path, monkeypatch, 1.01)
+    held, add_runs, byte_counts = worker.write_months([4], MONTHS), SegmentAccumulator._add_runs, []
+    await worker.run_job(ranges)
+
+    def count_and_sum(*arguments):
+        byte_counts.append(count_resident_bytes(worker))
+        return add_runs(*arguments)
+
+    monkeypatch.setattr(SegmentAccumulator, "_add_runs", count_and_sum)
+    with worker.engine._segments.reserve_memory(cache._BUILD_ALLOWANCE_BYTES):
+        await worker.run_job(held, None, False, borrowed_block_ids=tuple(rows[0] for rows in held))
+    assert 0 < max(byte_counts) <= worker.settings["cache_bytes"]

@@ -4,10 +4,11 @@ import asyncio
 
 import pytest
 
+from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.protocol.messages import count_rows
 from fewround.segments import record_flow
 from fewround.worker import segment_planner
-from fewround.worker.segments import compaction
+from fewround.worker.segments import compaction, groups
 from tests.support.blocks import DATASET
 from tests.support.segment_workers import ROW_COUNT, SegmentWorker
 from tests.support.stores import run_in_event_loop
@@ -116,3 +117,27 @@ async def test_busy_core_packs_every_month_and_joins_after_a_timeout(
     worker.engine._queue.release_entry(entry)
     await worker.wait_for_idle_work()
     assert len(worker.records) == 1
+
+
+@run_in_event_loop
+@pytest.mark.parametrize("is_packed_by_job", [False, True])
+async def test_own_rows_evict_rows_that_have_just_moved_away(
+    tmp_path, monkeypatch, is_packed_by_job
+):
+    monkeypatch.setattr(groups, "TARGET_ROW_COUNT", ROW_COUNT)
+    worker = SegmentWorker(tmp_path, monkeypatch)
+    await worker.commit_rows(ranges := worker.write_months(range(3), range(6)))
+    await worker.run_job(ranges)
+    worker.settings["disk_cache_bytes"] = int(3.5 * worker.records[0].byte_count)
+    await worker.restart_process()
+    ranges = ranges[::3] + worker.write_months([3, 4], range(6))
+    if is_packed_by_job:
+        worker.planner.cache_row_count = 0
+        request = SegmentLevelsRequest(
+            (x := worker.create_request().design).specification, x.roles, ()
+        )
+        await worker.planner.divide_task(worker.create_task(request, ranges), request)
+    else:
+        await worker.run_job(ranges)
+    assert {rows for record in worker.records for rows in record.sources} == set(ranges)
+    assert not any(record.is_in_memory for record in worker.records)

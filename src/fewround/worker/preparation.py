@@ -167,6 +167,7 @@ class Preparation:
                 if prepare == self._prepare_replicas:
                     await self._segments.pack_model_replicas(dataset, template)
                 else:
+                    await self._segments.get_dataset(dataset).set_own_rows(own)
                     await self._segments.pack_rows_now(dataset, tuple(own), template)
                 for request in requests:
                     await prepare(dataset, request, own, _REGISTERED_RANK)

@@ -235,7 +235,7 @@ class TaskRunner:
         """Return the result and its `Contribution.saved_row_count`."""
         entry, wait_for_core = rows.entry, rows.check_interrupt
         lock = None if request.is_idle_work else self._memory_lock
-        memory = TaskMemory(lock, entry)
+        memory = TaskMemory(lock, entry, self._segments.reserve_memory)
 
         def check_interrupt() -> None:
             may_pause = request.waits_for_core and not memory.has_lock

@@ -1,5 +1,6 @@
 """The steps that change one dataset's segments: builds, compactions and removals."""
 
+import asyncio
 import time
 from collections.abc import Hashable, Iterable, Sequence, Set
 from functools import partial
@@ -9,6 +10,7 @@ import structlog
 from msgspec import Raw
 from msgspec.structs import replace
 
+from fewround.blocks.caches.derived_store import DerivedStore
 from fewround.blocks.scanning.scanner import Scanner
 from fewround.passes.pack_request import LoadRequest, PackRequest
 from fewround.passes.segment_selection import RemainingRows
@@ -18,8 +20,13 @@ from fewround.protocol.messages import RowRange, Task, TaskFailure, Token, count
 from fewround.segments.format import SPARSE_ROLES
 from fewround.worker.engine import IDLE_RANK
 from fewround.worker.idle import IdleQueue
+from fewround.worker.segments.cache import REPLICA_AGE_SECONDS
 from fewround.worker.segments.catalog import Division, SegmentCatalog
-from fewround.worker.segments.compaction import list_fragmented_ranges, list_superseded_ids
+from fewround.worker.segments.compaction import (
+    list_fragmented_ranges,
+    list_serving_ids,
+    list_superseded_ids,
+)
 from fewround.worker.segments.groups import divide_among_cores, group_ranges, group_restated_ranges
 from fewround.worker.segments.records import Choice, Ranges, SegmentRecord
 from fewround.worker.segments.usage import DatasetUsage, serves_hints
@@ -43,9 +50,11 @@ class DatasetSegments:
         queue: IdleQueue,
         scanner: Scanner,
         catalog: SegmentCatalog,
+        store: DerivedStore,
     ) -> None:
         self.usage = usage
         self._dataset, self._queue, self._scanner, self._catalog = dataset, queue, scanner, catalog
+        self._store, self._own_ids = store, set[str]()  # of the blocks of `set_own_rows`
         self._find_files = partial(scanner.find_files, dataset)
         self._retry_times: dict[tuple[RowRange, Hashable], float] = {}  # by range and purpose
 
@@ -121,6 +130,11 @@ class DatasetSegments:
     async def enter_late_claims(self, ranges: Ranges, template: Task) -> None:
         await self._pack_rows(ranges, self.create_request(adds_rows=False), template)
 
+    async def set_own_rows(self, ranges: Iterable[RowRange]) -> None:
+        """Let builds evict from the disk each segment that does not serve `ranges` or a commit."""
+        self._own_ids = {rows[0] for rows in ranges}
+        await self._mark_segments()
+
     async def load_segments(self) -> None:
         """Read and verify the segments of the latest job's rows, and pack those without one."""
         await self.load_rows(ranges := self.list_held_ranges(self.usage.own_ranges))
@@ -144,6 +158,7 @@ class DatasetSegments:
     async def update_own_segments(self, is_concurrent: bool, may_join: bool) -> None:
         await self._refresh_catalog()
         ranges = self.list_held_ranges(self.usage.own_ranges)
+        await self.set_own_rows(ranges)
         create_request = partial(self.create_request, is_concurrent=is_concurrent)
         await self.pack_missing_rows(ranges, create_request())
         if may_join and self.usage.is_settled:
@@ -212,6 +227,8 @@ class DatasetSegments:
                 if record.id not in known_ids:
                     self._detect_costly_columns(record, former_records)
             await self._remove_unneeded_segments(known_ids)
+            if not request.is_replica:
+                await self._mark_segments(known_ids)
         new = [record for record in self.list_records() if record.id not in known_ids]
         remaining = RemainingRows(ranges)
         remaining.remove_ranges(rows for record in new for rows in record.sources)
@@ -228,6 +245,19 @@ class DatasetSegments:
             seconds=round(time.monotonic() - start_time, 2),
         )
         return sum(map(len, division.groups_by_core))
+
+    async def _mark_segments(self, known_ids: Set[str] | None = None) -> None:
+        """Any but `known_ids` count as own. Refits may never open the own segments."""
+        records = self.list_records()
+        block_ids = self._own_ids or {rows[0] for rows in self.usage.own_ranges}
+        own_ids = list_serving_ids(records, block_ids | self.usage.committed_ids)
+
+        def mark_segments() -> None:
+            for record in records:
+                is_own = record.id in own_ids or not (known_ids is None or record.id in known_ids)
+                self._store.mark_used(record.id, 0.0 if is_own else REPLICA_AGE_SECONDS)
+
+        await asyncio.to_thread(mark_segments)
 
     def _detect_costly_columns(self, new: SegmentRecord, former: Iterable[SegmentRecord]) -> None:
         """Note the columns with which the same rows merge much less, so other jobs avoid them."""

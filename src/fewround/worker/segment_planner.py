@@ -30,7 +30,7 @@ from fewround.segments.format import SegmentHints
 from fewround.worker.idle import IdleQueue
 from fewround.worker.read_timeout import access_state_file
 from fewround.worker.segment_builds import DatasetSegments
-from fewround.worker.segments.cache import CACHED_BYTES_PER_ROW, REPLICA_AGE_SECONDS
+from fewround.worker.segments.cache import CACHED_BYTES_PER_ROW
 from fewround.worker.segments.catalog import Division, SegmentCatalog
 from fewround.worker.segments.records import Ranges, SegmentRecord
 from fewround.worker.segments.usage import DatasetUsage
@@ -79,7 +79,7 @@ class SegmentPlanner:
 
     def get_dataset(self, dataset: str) -> DatasetSegments:
         if dataset not in self._datasets:
-            arguments = self._queue, self._scanner, self.catalog
+            arguments = self._queue, self._scanner, self.catalog, self._store
             self._datasets[dataset] = DatasetSegments(dataset, DatasetUsage(), *arguments)
         return self._datasets[dataset]
 
@@ -158,10 +158,12 @@ class SegmentPlanner:
         if borrowed := tuple(rows for rows in others if rows[0] in borrowed_ids):
             self._record_borrowed_rows(task, borrowed)
         own = tuple(rows for rows in others if rows[0] not in borrowed_ids)
-        if request.is_stored and own:
-            await self._enter_late_claims(task, own)
+        new_ids = set(task.new_block_ids)  # moved rows would be decoded in vain
+        if request.is_stored and (new := tuple(rows for rows in own if rows[0] in new_ids)):
+            await self._enter_late_claims(task, new)
         if request.is_warming and count_rows(own) > self.cache_row_count:
             is_costly = not segments.usage.costly_names.isdisjoint(names)
+            await segments.set_own_rows(x for x in task.ranges if x[0] not in borrowed_ids)
             await self.pack_rows_now(task.dataset, own, task, has_costly_columns=is_costly)
         return self.catalog.divide_ranges(task.ranges, names)
 
@@ -365,10 +367,6 @@ class SegmentPlanner:
         if ranges := segments.list_replica_ranges():
             await segments.pack_missing_rows(ranges, segments.create_request(is_replica=True))
             await segments.compact_rows(ranges, segments.create_request(is_replica=True))
-            # Refits may never open the own segments, which must still be the last to be evicted.
-            for rows, age in ((ranges, REPLICA_AGE_SECONDS), (segments.usage.own_ranges, 0.0)):
-                for record, _ in self.catalog.choose_segments(rows)[0]:
-                    await asyncio.to_thread(self._store.mark_used, record.id, age)
 
     def _save_usages(self) -> None:
         content = Raw(encode({name: item.usage for name, item in self._datasets.items()}))

@@ -44,7 +44,7 @@ CACHED_BYTES_PER_ROW = 32  # of a typical model's columns
 _RECORD_NAME = "record"
 _BUFFER_NAMES = "main", "sparse"
 _RESIDENT_SHARE = 7 / 8  # of the cache, so that the columns of a night's rows still fit
-_BUILD_ALLOWANCE_BYTES = 2**29  # beside the cache, for all builders of a core
+_BUILD_ALLOWANCE_BYTES = 2**29  # beside the cache, for all reservations of a core
 
 logger = structlog.get_logger()
 
@@ -66,7 +66,7 @@ class SegmentCache:
         self.store = store
         self._records: dict[str, SegmentRecord] = {}  # of the store, by id
         self._open: dict[str, OpenSegment] = {}  # by id
-        self._reservations: list[int] = []  # the bytes of each running builder
+        self._reservations: list[int] = []  # of each builder, and of each large item of a task
         self._dataset = ""  # of the segment that was used last
         self._lock = threading.Lock()  # of the division of the memory
         self.chooser = SegmentChooser()
@@ -147,7 +147,7 @@ class SegmentCache:
 
     @contextmanager
     def reserve_memory(self, byte_count: int) -> Iterator[None]:
-        """Take a builder's `byte_count` from the allowance, free space, columns and segments."""
+        """Take `byte_count` bytes from the allowance, free space, columns and segments."""
         self._reservations.append(byte_count)
         try:
             self._divide_memory()

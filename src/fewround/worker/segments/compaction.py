@@ -1,6 +1,6 @@
 """Which packed rows are worth packing again, so that a night's cost follows its change."""
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Sequence, Set
 
 import numpy as np
 
@@ -11,7 +11,12 @@ from fewround.worker.segments.groups import (
     FileFinder,
     list_series,
 )
-from fewround.worker.segments.records import Choice, Ranges, SegmentRecord
+from fewround.worker.segments.records import (
+    MINIMUM_ROWS_PER_MERGED_ROW,
+    Choice,
+    Ranges,
+    SegmentRecord,
+)
 
 _MAXIMUM_COST_RATIO = 1.5  # the merged rows that a pass visits, divided by those that it needs
 _MAXIMUM_SMALL_COUNT = 8  # for each core, of the segments that are much smaller than the target
@@ -87,4 +92,16 @@ def list_superseded_ids(records: Sequence[SegmentRecord], find_files: FileFinder
             segment_ids.append(record.id)
         else:
             later.update(record.sources)
+    return segment_ids
+
+
+def list_serving_ids(records: Sequence[SegmentRecord], block_ids: Set[str]) -> set[str]:
+    """Return the latest segments of each set of columns that are worth a pass for `block_ids`."""
+    later_ranges, segment_ids = dict[Hashable, set[RowRange]](), set[str]()
+    for record in sorted(records, key=lambda record: record.id, reverse=True):
+        later = later_ranges.setdefault(frozenset(record.roles.items()), set())
+        ranges = [rows for rows in record.sources if rows[0] in block_ids and rows not in later]
+        if count_rows(ranges) >= MINIMUM_ROWS_PER_MERGED_ROW * record.merged_row_count:
+            segment_ids.add(record.id)
+            later.update(ranges)
     return segment_ids

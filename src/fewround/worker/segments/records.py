@@ -17,7 +17,7 @@ Ranges = tuple[RowRange, ...]
 
 # A pass visits every slot, so for fewer selected rows per merged row the files are faster.
 # A job's passes then cost less than one decode and further passes over cached columns.
-_MINIMUM_ROWS_PER_MERGED_ROW = 1 / 3
+MINIMUM_ROWS_PER_MERGED_ROW = 1 / 3
 _SAVED_CHOICE_COUNT = 32
 
 
@@ -119,7 +119,7 @@ def choose_segments(
         reverse=True,
     )
     for choice in map(select_rows, records):
-        if compute_gain(choice) >= _MINIMUM_ROWS_PER_MERGED_ROW and accept_choice(choice):
+        if compute_gain(choice) >= MINIMUM_ROWS_PER_MERGED_ROW and accept_choice(choice):
             choices.append(choice)
             remaining.remove_ranges(choice.ranges)
     return sorted(choices, key=lambda choice: choice.record.id), remaining.list_ranges()

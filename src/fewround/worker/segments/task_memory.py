@@ -2,7 +2,7 @@
 
 import threading
 from collections.abc import Callable, Hashable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
@@ -25,8 +25,14 @@ class MemoryLock:
 
 
 class TaskMemory:
-    def __init__(self, lock: MemoryLock | None, entry: QueueEntry) -> None:
-        """`lock` is that of the core. A build has none, since its memory includes one item."""
+    def __init__(
+        self,
+        lock: MemoryLock | None,
+        entry: QueueEntry,
+        reserve_memory: Callable[[int], AbstractContextManager[object]],
+    ) -> None:
+        """`lock` is that of the core. A build has none, since it must pause for jobs."""
+        self._reserve_memory, self._reservation = reserve_memory, ExitStack()  # of a large item
         self.guard: DiskGuard = nullcontext
         self.has_lock = False  # the task must not pause while this is True
         self._lock, self._entry = lock, entry
@@ -42,6 +48,7 @@ class TaskMemory:
             _CURRENT.reset(token)
             self.guard = nullcontext  # `guard` refers to this object, which would be a cycle
             self._items.clear()
+            self._reservation.close()
             if self._lock and self.has_lock:
                 self._lock.lock.release()
 
@@ -49,8 +56,11 @@ class TaskMemory:
         if key not in self._items:
             while sum(size for _, size in self._items.values()) > _KEPT_BYTES:
                 del self._items[next(iter(self._items))]
-            if self._lock and not self.has_lock and byte_count > _KEPT_BYTES:
-                self._acquire_lock(self._lock)
+            self._reservation.close()
+            if byte_count > _KEPT_BYTES:
+                if self._lock and not self.has_lock:
+                    self._acquire_lock(self._lock)
+                self._reservation.enter_context(self._reserve_memory(byte_count))
             self._items[key] = read_item(), byte_count
         return self._items[key][0]
 
