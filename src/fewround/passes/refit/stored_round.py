@@ -127,10 +127,8 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
         block_ids = set(filter(self.delivery.has_total, source.new_block_ids))
         if not (ranges := [rows for rows in source.ranges if rows[0] in block_ids]):
             return reply
-        result, rows = (
-            unpack_result(reply, self.create_result()),
-            source.select_ranges(ranges, None),
-        )
+        result = unpack_result(reply, self.create_result())
+        rows = source.select_ranges(ranges, None)
         if result.failure_count or (totals := run_request(self.delivery, rows, RowCache())).errors:
             result.delivery_failure_count = 1
         else:

@@ -55,11 +55,8 @@ def plan_parts(
 ) -> PartsPlan:
     """Return the request of `score_parts`."""
     listed = heapq.nsmallest(_MAXIMUM_FILE_COUNT, blocks, key=lambda x: x.id)  # ids are hashes
-    has_others = (
-        len(listed)
-        < len(blocks)
-        <= (sum(block.row_count for block in blocks) / _MINIMUM_UNMERGED_ROW_COUNT)
-    )
+    row_count = sum(block.row_count for block in blocks)
+    has_others = len(listed) < len(blocks) <= row_count / _MINIMUM_UNMERGED_ROW_COUNT
     design = add_operand_ranges(earlier.design, previous)
     if len(design.variables) > len(earlier.design.variables) and previous.model != fit.model:
         design = complete_lookups(design, load_model(fit)[0])
