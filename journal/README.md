@@ -105,7 +105,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [The gradient and Hessian pass](kernel.md) | Current for rows outside segments |
 | [The fused kernel over segments](fused-kernel.md) | Current |
 | [Measuring dense workers](dense-workers.md) | Current |
-| [Where the time goes at full size](where-time-goes.md) | Current |
+| [Where the time goes at full size](where-time-goes.md) | Current, except that [hedges](hedges.md) replace offers |
 | [The release on 800 machines](eight-hundred-machines.md) | Current |
 | [The time in which all workers wait](coordination-time.md) | Current |
 | [Decoding Parquet](decoding.md) | Current |

@@ -2,7 +2,7 @@
 
 ## The questions
 
-The brief's cluster has not run since 0.3.0. One machine can emulate the leader's CPU time for 800 workers, but not these:
+A cluster of 800 machines has not run since 0.3.0. One machine can emulate the leader's CPU time for 800 workers, but not these:
 
 1. How long is the tail of 800 real workers? Each has only 50 million rows, so an exchange is mostly a wait for the slowest.
 2. Does the leader's link limit a model with 500 parameters, or with 50,000 levels?

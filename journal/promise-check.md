@@ -1,7 +1,7 @@
 # The promises of 0.6.0, checked under faults
 
 An independent tester (a model), which wrote none of the product, recorded what clients sent and received while nodes failed under load.
-It then checked each record against the brief and the manual. No answer was wrong, and nothing was lost. It found one crash and two
+It then checked each record against the requirements and the manual. No answer was wrong, and nothing was lost. It found one crash and two
 tracebacks in logs, which are fixed. Its harness shares no code with [the history checker](history-checker.md), and is not in the repository.
 
 ## The promises
