@@ -37,6 +37,9 @@ Three runs of `dense_workers.py --cases night models models-night` at commit 3ed
 A night of 50 models costs 5.7 and 5.0 times that of one, and 6.6 times in the worst run. Both then include the packing of the new rows, which is idle work
 for one model. Without idle work the ratios are 9.1 and 9.9, and 11.8 in the worst run.
 
+Three checked runs at commit daae5785 took 31 (32) for the first fits with idle work, and 19 (20) and 20 (23) for the nights. One model's nights took 2.9 with idle work and 1.8 without,
+so the ratios were 6.6 and 7.1, or 10.4 and 11.7 without idle work.
+
 Release 0.5.0 has no complete run of 50 models at this size. Its 25 frequency models alone would cost 114 + 24 × 66, or about 1,700, which is 51 times 33.
 
 ## Stored sums stay

@@ -65,6 +65,24 @@ The second cause appeared only once the collections were gone: two joins then to
 A commit loads its segments only after its last builder has ended, which makes its peak that of the loaded worker, about 2.0. Leaving that to idle time made an
 immediate first fit 0.4 core-seconds slower.
 
+## A full quota on 100 machines
+
+A later run on 100 machines had the first of these changes, and a disk quota of 3.6 GB. After an upgrade its fits took 18 to 44 s, and the kernel killed eight workers, one of them twice.
+
+Every worker began to pack at about the same second, and those that had started first packed the most: 343 to 746 million rows instead of 416. So a job had given them the rows of workers that were
+still compiling. Their segments took up to 3.0 GB, and the leader later moved rows back.
+
+| Fault | Change |
+|---|---|
+| The segments of rows that had moved away were protected for an hour, so own builds of up to 144 million rows failed | After each job and each step of a build, all but the latest segments of the own rows may be evicted at once |
+| A refit took moved files for restatements, because their sizes were equal, and decoded them in vain for up to 35 s | Only the snapshot's new blocks are candidates |
+| A job that ended while another packed its rows had them packed again | The idle work waits for a running build |
+| Eight kills followed files that were replaced during a build | That is the leak of a failed task, above |
+| One kill did not. We suspect a whole part that a join or a takeover read from the disk, beside a builder | A task reserves such a read like a builder. This cause is not proven |
+
+Four workers on one machine, with a quarter of the rows, the cache and the quota each, then went through an upgrade in which one returned late, and two nights. No own row was left without a segment, no fit after the
+return's first took over 2.2 s, and all 14 fits were checked.
+
 ## New months
 
 Each night of the benchmark adds 4 million policies with one month. They cannot merge with anything, and take 75 MB. So the growth of the merged rows on 100 machines came from the data.

@@ -7,6 +7,7 @@ import pytest
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.protocol.messages import count_rows
 from fewround.segments import record_flow
+from fewround.segments.builder import SegmentBuilder
 from fewround.worker import segment_planner
 from fewround.worker.segments import compaction, groups
 from tests.support.blocks import DATASET
@@ -141,3 +142,20 @@ async def test_own_rows_evict_rows_that_have_just_moved_away(
         await worker.run_job(ranges)
     assert {rows for record in worker.records for rows in record.sources} == set(ranges)
     assert not any(record.is_in_memory for record in worker.records)
+
+
+@run_in_event_loop
+async def test_job_that_ends_during_a_build_does_not_repeat_it(tmp_path, monkeypatch):
+    worker, builders, finish = SegmentWorker(tmp_path, monkeypatch), [], SegmentBuilder.finish
+    monkeypatch.setattr(SegmentBuilder, "finish", lambda x: builders.append(1) or finish(x))
+    task = worker.create_task(worker.create_request(), ranges := worker.write_months([0], range(4)))
+    await worker.service.run_task(task)
+    entry = worker.engine._queue.add_entry((-1, 0.0))
+    call = asyncio.create_task(worker.planner.pack_rows_now(DATASET, ranges, task))
+    await asyncio.sleep(0)
+    worker.end_jobs()
+    await asyncio.sleep(0.1)
+    worker.engine._queue.release_entry(entry)
+    await call
+    await worker.wait_for_idle_work()
+    assert len(builders) == len(worker.records) == 1

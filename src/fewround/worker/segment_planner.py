@@ -311,7 +311,8 @@ class SegmentPlanner:
 
         async def update_segments() -> None:
             while dataset in self._outdated_datasets:
-                self._outdated_datasets.remove(dataset)
+                async with self._build_lock:  # a running build may be packing the same rows
+                    self._outdated_datasets.discard(dataset)
                 costly_names = set((segments := self.get_dataset(dataset)).usage.costly_names)
                 await segments.update_own_segments(is_starved, may_join)
                 if costly_names != segments.usage.costly_names:
