@@ -40,6 +40,31 @@ The later version also has other changes of the coordinator, and the cause was n
 A shared write of submissions saves all their audit lines in the head, and a full store falls back to one job at a time. A verdict with a hold or an
 acceptance ends its write, so that each verdict equals that of a serial order.
 
+## On 800 emulated workers
+
+All processes shared five cores, at a load average of 20 to 50. The dataset had 57,600 files.
+
+| Change | Its gain |
+|---|---|
+| The first round from stored sums also returns the delivery's totals. The leader predicts that request from the previous fit, and sends it separately if the fit then needs another | A Poisson night has no exchange after its round, instead of one or two. On 100 real machines, each had taken 0.8 to 1.1 s with its tail |
+| Large files beyond the 512 listed ones share one total | Other families need one such exchange instead of two. Not timed |
+| Replies are sparse from 16 KiB on, since each has room for the totals of 512 files | It saves bytes, and no time of the leader: adding a sparse reply takes about 20 µs more |
+| A run's jobs rely on its commit's scan for a minute | 800 scans for a night of 20 models, instead of 13,600 |
+| Probes are chosen once in each tick, not once for each job | Not timed alone. Ticks had been an eighth of the leader's time for a fit |
+| The members of a quorum are intersected as sets | 0.6 s of a restarted leader's profile |
+
+| `emulated_scale.py --etcd --files 57600`: median (worst) of eight, in two alternating runs | 0.5.0 | Now |
+|---|---|---|
+| A loaded fit: seconds; the leader's CPU seconds | 0.57 (0.73); 0.38 | 0.63 (1.03); 0.37 |
+| A night of 800 files, without limits | 0.78 (0.86); 0.67 | 0.67 (0.83); 0.54 |
+
+**The leader is no faster for a fit than in 0.5.0.** No function has more than a tenth of its time. A night of 50 models with limits (`coordination_time.py --workers 800 --files 57600
+--changed-files 1600 --models 50`) took 24 and 30 s under a profiler, or 0.5 s of the leader for each model. Before these changes, 20 models had taken 0.5 to 0.6 s each, so the gain is within the noise.
+Each model has 800 replies to decode and add, and a manifest of 800 contributions to encode, hash and verify. Only sums in the relays for small replies, and programs in other processes, would change that.
+
+A restart of all coordinators at 1.5 million files took 17.4, 17.1 and 14.1 s until the first result. It needs about 55 core-seconds, of which the emulator has 15, the twelve relays 18,
+and the two standbys 15, so five cores cannot do much better. The leader itself has 6, and 2 to 5 for the fit.
+
 ## Options that were not built
 
 | Option | Why not |
@@ -60,4 +85,4 @@ acceptance ends its write, so that each verdict equals that of a serial order.
 - **A command needs 0.1 s to start.**
 
 At 1.5 million files, five nights that removed 24,000 files took 2.0 to 2.7 s, and seven ordinary ones 1.0 to 1.3 s, with a sampler running and one
-coordinator. The ratio of the medians is 1.9. The restart of all coordinators was not changed or measured.
+coordinator. The ratio of the medians is 1.9.

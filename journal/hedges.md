@@ -22,6 +22,13 @@ tasks in an exchange, and a fit took 26 to 40 s. Reading the code gave three cau
 
 A commit's task is hedged only when it hangs or misses a probe, because the replica that finishes it becomes the owner.
 
+## A plan while workers are still connecting
+
+On 100 machines, a resumed job was planned while half of the workers still compiled their kernels. The others got those workers' rows as their own, up to 746 million each, and packed
+more than their caches and disks allow. A job's first plan now waits while over an eighth of the members are missing and others keep arriving. After each arrival it waits for at most
+15 s, the span of the arrivals so far, and the time to pack one worker's rows. So a failover or a small dataset loses almost nothing. This has a unit test, and has not run on real machines.
+Lending those rows instead was not built: a new leader does not know which holder owned them if the workers have lost their caches.
+
 ## The simulation
 
 `benchmarks/tails.py` runs the real core against modelled machines, whose speeds differ 2.6-fold. A host pauses its machine, or throttles it to a fifth, for 0.2 to 3 s.

@@ -62,6 +62,9 @@ The runs did not alternate, and the later ones had a load average of 35 to 60. T
   The run with 7 s had the 70%. Hedging a queued task when all its other holders are idle was not built.
 - A hedge of 62,000 to 125,000 rows takes at least 10 ms, from cached columns, since a worker packs no fewer than 500,000 rows.
 
+[Hedges of overdue tasks](hedges.md) later removed the first of these costs: a queued task is hedged once its other holders are idle. Two runs on five cores then gave 88% and 77% in the first
+15 s, and 90% and 72% in the next 12. So the first interval is now like the second, and the hedges' fixed cost and the machine's noise decide both.
+
 ## Exchanges that can omit a worker
 
 A pilot's exchange closes on a quorum, but it still repeated the task of an absent or slow worker on eight peers. Each paid a task's fixed cost for a reply that the quorum did without.

@@ -2,7 +2,7 @@
 
 With 500 parameters, 800 workers sent the leader of 0.5.0 8 GB for a fit. With 2,000, a round was 14 GB, and the relays ran out of
 memory at 200 workers. The targets were a fit of 500 parameters in a quarter of the time, and one of 2,000 within 4 GiB.
-**The second holds. The first is missed:** the fit is 2.9 times as fast, and takes the coordinator 3.6 times less CPU time.
+**The second holds. The first was missed at first:** the fit was 2.9 times as fast, and took the coordinator 3.6 times less CPU time.
 
 ## Method
 
@@ -31,6 +31,9 @@ whose table is dense (`2000-crossed`), have not been measured.
 The main job is as fast as before these changes. With both versions running at once on the same cores, the median of 12 fits was 0.93 s
 in each, with 1.13 CPU seconds in the leader and its relays against 1.17 before, and 91 MB against 123. In alternating runs, the drift of the load exceeded any
 difference between the two. Against 0.5.0, alternating runs gave 1.14 s against 1.03, before the main job's requests were packed.
+
+A later measurement by the same method, in two alternating runs of three fits, gave 11.0 (13.9) s for 0.5.0 and 2.6 (4.0) s for the release, which is **4.3 times as fast**.
+The first fit of each run, which also finds the levels, was 3.0 and 2.8 times as fast. The bytes were unchanged, and the cause of the gain was not isolated.
 
 ## What each change gained
 

@@ -419,6 +419,34 @@ def test_brief_absence_changes_no_other_task_and_ends_within_a_job(absence):
     assert get_own_ranges(cluster, "job") == expected
 
 
+def start_job_while_members_arrive():
+    """Two of ten members have connected, 1 s apart. Packing the rows of one takes 0.9 s."""
+    cluster = Cluster(MANY_WORKERS[:1])
+    cluster.advance_time(1)
+    cluster.handle_event(events.WorkerConnected(MANY_WORKERS[1]))
+    snapshot, commit = Snapshot("claims", "1", BLOCKS), events.LatestCommit(tuple(MANY_WORKERS), {})
+    fields = {"priority": 0, "submitted_at": 0, "delay_timeout": 60, "snapshot": snapshot}
+    cluster.handle_event(events.JobOpened(job_id="job", get_latest_commit=lambda: commit, **fields))
+    assert cluster.start_exchange() == {}
+    return cluster
+
+
+def test_first_plan_waits_while_members_keep_arriving():
+    cluster = start_job_while_members_arrive()
+    for worker in MANY_WORKERS[2:9]:
+        cluster.advance_time(0.5)
+        assert not cluster.take_messages(Task)
+        cluster.handle_event(events.WorkerConnected(worker))
+    cluster.advance_time(0.1)
+    assert len(get_own_ranges(cluster, "job")) == 9
+
+
+def test_first_plan_does_without_members_once_none_arrives():
+    cluster = start_job_while_members_arrive()
+    cluster.advance_time(1)
+    assert dict(cluster.take_messages(Task)).keys() == set(MANY_WORKERS[:2])
+
+
 def test_long_absence_gives_the_rows_to_the_replicas():
     cluster = Cluster(MANY_WORKERS)
     cluster.start_exchange("first")

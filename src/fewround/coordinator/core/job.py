@@ -27,7 +27,7 @@ from fewround.coordinator.core.reasons import (
 )
 from fewround.coordinator.core.removed_blocks import RemovalCheck
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
-from fewround.coordinator.core.work_budget import Work, WorkBudget
+from fewround.coordinator.core.work_budget import NEXT_TICK, Work, WorkBudget
 from fewround.coordinator.core.worker_registry import (
     LATE_SECONDS,
     SILENT_SECONDS,
@@ -202,6 +202,10 @@ class JobRun:
         snapshot, locations = self.job.snapshot, self._locations
         if self.job.is_commit:
             self._plan = yield from planner.create_commit_plan(snapshot, locations)
+        elif self._plan is None and self.job.get_latest_commit:
+            members, scanned = self.job.get_latest_commit().members, locations.inventories
+            while self._registry.are_members_arriving(members, scanned, snapshot.row_count):
+                yield NEXT_TICK
         plan = self._plan = self._plan or (yield from planner.create_plan(snapshot, locations))
         self._covers_snapshot = request.block_ids is None
         if request.block_ids is not None:

@@ -1,7 +1,7 @@
 """Which workers are connected, whether they respond, and how fast they compute."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
@@ -24,6 +24,7 @@ _LOST_SECONDS = 1.0  # many workers that are late for this long are cut off, rat
 LATE_SECONDS = 0.45  # for an optional reply, on a link of any delay
 SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
 BRIEF_SILENCE_SECONDS = 15.0  # a commit waits this long for the scan of a worker that it needs
+_PACKING_SECONDS_PER_ROW = 150e-9
 _OWN_CACHE_SHARE = 0.85  # the rest of a cache is for the rows of a failed or slow worker
 _MAXIMUM_WARMING_SHARE = 0.125  # the replicas' caches have no room for the rows of more workers
 
@@ -87,10 +88,13 @@ class WorkerRegistry:
         self._last_message_times: dict[str, float] = {}  # of the workers that have disconnected
         self._reply_times: dict[str, float] = {}  # by worker, of its last answer to a task
         self._first_connected_at: float | None = None
+        self._last_arrival_at = 0.0  # the latest first connection of a worker
         self._awaited_since: dict[str, float] = {}  # by worker, within a tick
 
     def add_worker(self, name: str, cache_row_count: int | None = None) -> None:
         self.row_limits[name] = _OWN_CACHE_SHARE * (cache_row_count or math.inf)
+        if name not in self._workers and name not in self._last_message_times:
+            self._last_arrival_at = self.now
         self._workers[name] = _Worker(self.now)
         self._unresponsive.discard(name)
         if self._first_connected_at is None:
@@ -145,6 +149,24 @@ class WorkerRegistry:
         worker, start = self._workers.get(name), self._first_connected_at or 0.0
         heard_at = worker.last_message_time if worker else self._last_message_times.get(name, start)
         return self.now - heard_at <= BRIEF_SILENCE_SECONDS
+
+    def are_members_arriving(
+        self, members: Collection[str], scanned: Collection[str], row_count: int
+    ) -> bool:
+        """Return whether many `members` have yet to connect or be `scanned`, and one has just come.
+
+        A plan would give their rows to replicas, which would pack them as their own. The wait after
+        an arrival is at most the span of all arrivals, so it is short after a failover.
+        """
+        seconds = min(
+            self._last_arrival_at - (self._first_connected_at or 0.0),
+            _PACKING_SECONDS_PER_ROW * row_count / max(len(members), 1),
+            BRIEF_SILENCE_SECONDS,
+        )
+        if self.now - self._last_arrival_at >= seconds:
+            return False
+        missing = set(members) - self.list_known_workers().intersection(scanned)
+        return len(missing) > _MAXIMUM_WARMING_SHARE * len(members)
 
     def get_silent_seconds(self, name: str) -> float | None:
         """Return None for a worker that has not connected in this leadership."""
