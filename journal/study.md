@@ -114,6 +114,26 @@ The 90 heavy-tailed fits have the same reads and exchanges.
 The fixes were not followed by a whole grid. The first two were measured on the 136 settings in which a pilot had used own anchors,
 and the third on the 28 compressed settings, sorted or partitioned, that use the shared anchor. The other records are from before.
 
+## The rerun for 0.6.0
+
+The first replicate of all 358 settings ran at daae5785, and `whole_fits` at bf72f3b7. No mean of rounds changed, and no conclusion. The default pilot's worst
+drift went from 73 to 76. The largest drift was 0.62 of its certificate, and the largest error of a standard error 0.66%.
+
+The grid has no segments, so it never reaches the summary's [exact score](two-exchanges.md). `large_fits` adds a compressed block that imitates a segment's sample.
+Two attempts at it gave wrong conclusions:
+
+| Imitation, 104 workers with 50 million shuffled rows | Pilot drift | Outcome |
+|---|---|---|
+| Without the denser draw of rare levels | 3.1 | Two rounds |
+| With it, but with equal sampled rows merged into one | 1.0 | Two rounds. The forecast read a merged row's weight as an interval of 26,000 |
+| **With each sampled row separate** | 0.69 | One round |
+
+With 800 workers its bound after one round is 0.0016. `one_round`, which uses real segments, gives 0.0017. The tables were the same before and after bcf1fe39.
+
+An independent tester (a model) also forced that path on real segments of four small workers, in 153 Poisson and logit fits of 17 kinds of data. They included sorted,
+partitioned and uneven workers, rare levels, a level with one claim or none, a worker without claims, aliasing, and rows outside the segments. Each fit was within
+its certificate of a dense fit, with a worst drift of 0.0012, and the refusals were those of the other path. With 0.2% of the counts multiplied by 1,000, both paths took up to four rounds.
+
 ## Tables of the full grid of 0.2.0
 
 ### The defaults
