@@ -47,6 +47,7 @@ CLIENT_PACKAGES = {
     "errors",
     "files",
     "limits",
+    "properties",
     "protocol",
     "results",
 }
