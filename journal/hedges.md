@@ -27,7 +27,11 @@ A commit's task is hedged only when it hangs or misses a probe, because the repl
 On 100 machines, a resumed job was planned while half of the workers still compiled their kernels. The others got those workers' rows as their own, up to 746 million each, and packed
 more than their caches and disks allow. A job's first plan now waits while over an eighth of the members are missing and others keep arriving. After each arrival it waits for at most
 15 s, the span of the arrivals so far, and the time to pack one worker's rows. So a failover or a small dataset loses almost nothing. This has a unit test, and has not run on real machines.
-Lending those rows instead was not built: a new leader does not know which holder owned them if the workers have lost their caches.
+
+The wait does not cover a worker that is minutes late, and the damage had outlasted the absence: the replicas reported those rows as their own, so the returning owners did not get them back.
+For ten minutes after a member was last heard, its rows are therefore marked as *borrowed* in their replicas' tasks, and nothing is rebalanced. If the leader has never seen a member's files,
+every row without a known owner counts as borrowed. Files below 100,000 rows are exempt, since a task names each borrowed one. The cost is that a replica without a segment decodes such rows
+for four jobs before it packs them.
 
 ## The simulation
 

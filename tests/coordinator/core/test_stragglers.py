@@ -13,6 +13,7 @@ from fewround.protocol.messages import (
     Contribution,
     Heartbeat,
     HeartbeatRequest,
+    OwnRanges,
     Scan,
     ScanReply,
     Task,
@@ -28,9 +29,10 @@ WORKERS = ("fast", "other", "slow")
 
 
 class Cluster:
-    """Workers that each hold every block."""
+    """Workers that each hold every block, or their `files`."""
 
-    def __init__(self, workers=WORKERS):
+    def __init__(self, workers=WORKERS, files=None):
+        self.inventories = {name: Inventory(items) for name, items in (files or {}).items()}
         self.core, self.sent, self.outputs = Core(epoch=1), [], []
         self.probes = []  # unanswered, as (worker, sent_at)
         self.paused = set()  # they answer no scan or probe
@@ -41,7 +43,8 @@ class Cluster:
         for instruction in self.core.handle_event(event):
             match instruction:
                 case events.Send(worker, Scan() as scan) if worker not in self.paused:
-                    self.send(worker, ScanReply(scan.scan_id, "claims", None, "v", INVENTORY))
+                    inventory = self.inventories.get(worker, INVENTORY)
+                    self.send(worker, ScanReply(scan.scan_id, "claims", None, "v", inventory))
                 case events.Send(worker, HeartbeatRequest(sent_at)):
                     self.probes.append((worker, sent_at))
                 case events.Send(worker, message):
@@ -445,6 +448,58 @@ def test_first_plan_does_without_members_once_none_arrives():
     cluster = start_job_while_members_arrive()
     cluster.advance_time(1)
     assert dict(cluster.take_messages(Task)).keys() == set(MANY_WORKERS[:2])
+
+
+def run_job_of_members(cluster, job_id, members):
+    """Return each worker's ranges that are not borrowed, which it then reports as its own."""
+    snapshot, commit = Snapshot("claims", "1", BLOCKS), events.LatestCommit(members, {})
+    fields = {"priority": 0, "submitted_at": 0, "delay_timeout": 60, "snapshot": snapshot}
+    cluster.handle_event(
+        events.JobOpened(job_id=job_id, get_latest_commit=lambda: commit, **fields)
+    )
+    own = {
+        worker: {rows for rows in task.ranges if rows[0] not in task.borrowed_block_ids}
+        for worker, task in cluster.start_exchange(job_id).items()
+    }
+    complete_all_tasks(cluster, job_id)
+    cluster.list_counted_workers()
+    cluster.handle_event(events.JobClosed(job_id))
+    for worker, ranges in own.items():
+        report_own_ranges(cluster, worker, ranges)
+    return own
+
+
+def report_own_ranges(cluster, worker, ranges):
+    report = OwnRanges("claims", tuple(ranges), ())
+    cluster.core.get_locations("claims").record_own_ranges(worker, report, overrides=False)
+
+
+@pytest.mark.parametrize("is_new_leader", [False, True])
+@pytest.mark.parametrize("seconds", [60, 700])
+def test_rows_of_half_of_the_workers_are_lent_for_ten_minutes_and_return(is_new_leader, seconds):
+    members = ("w0", "w1", "w2", "w3")
+    present, absent = members[::2], members[1::2]  # w0 and w1 share files, and so do w2 and w3
+    files = dict(zip(members, [INVENTORY.files[:30]] * 2 + [INVENTORY.files[30:]] * 2, strict=True))
+    cluster = Cluster(members, files)
+    expected = run_job_of_members(cluster, "first", members)
+    if is_new_leader:
+        cluster = Cluster(present, files)
+        for worker in present:
+            report_own_ranges(cluster, worker, expected[worker])
+    for worker in () if is_new_leader else absent:
+        cluster.handle_event(events.WorkerDisconnected(worker))
+    cluster.handle_event(events.TimeElapsed(seconds))
+    for worker in present:
+        cluster.send(worker, Heartbeat())
+    own = run_job_of_members(cluster, "second", members)
+    if seconds > 600:
+        assert list(map(len, own.values())) == [30, 30]
+        return
+    assert own == {worker: expected[worker] for worker in present}
+    for worker in absent:
+        report_own_ranges(cluster, worker, expected[worker])
+        cluster.handle_event(events.WorkerConnected(worker))
+    assert run_job_of_members(cluster, "third", members) == expected
 
 
 def test_long_absence_gives_the_rows_to_the_replicas():

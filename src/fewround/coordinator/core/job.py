@@ -202,11 +202,13 @@ class JobRun:
         snapshot, locations = self.job.snapshot, self._locations
         if self.job.is_commit:
             self._plan = yield from planner.create_commit_plan(snapshot, locations)
-        elif self._plan is None and self.job.get_latest_commit:
-            members, scanned = self.job.get_latest_commit().members, locations.inventories
+        elif self._plan is None:
+            get_commit, scanned = self.job.get_latest_commit, locations.inventories
+            members = get_commit().members if get_commit else ()
             while self._registry.are_members_arriving(members, scanned, snapshot.row_count):
                 yield NEXT_TICK
-        plan = self._plan = self._plan or (yield from planner.create_plan(snapshot, locations))
+            self._plan = yield from planner.create_plan(snapshot, locations, members)
+        plan = self._plan
         self._covers_snapshot = request.block_ids is None
         if request.block_ids is not None:
             plan = yield from plan.select_blocks(request.block_ids, snapshot, locations)

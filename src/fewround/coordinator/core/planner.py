@@ -10,6 +10,7 @@ from fewround.coordinator.core import owners, work_budget
 from fewround.coordinator.core.balancing import Shares, assign_evenly
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.dataset_schedule import DatasetSchedule
+from fewround.coordinator.core.lending import mark_borrowed_rows
 from fewround.coordinator.core.parts import Part, create_parts
 from fewround.coordinator.core.rebalancing import Rebalancer
 from fewround.coordinator.core.row_coverage import RowSet
@@ -103,20 +104,30 @@ class AssignmentPlanner:
         self.prepared_plans[snapshot.dataset] = snapshot, _extract_plan(saved)
 
     def create_plan(
-        self, snapshot: Snapshot, locations: BlockLocations
+        self, snapshot: Snapshot, locations: BlockLocations, members: Sequence[str] | None = ()
     ) -> Generator[int, None, AssignmentPlan]:
-        """Assign rows to `list_owning_workers`, in steps between which anything may change."""
+        """Assign rows to `list_owning_workers`, in steps between which anything may change.
+
+        While rows of absent `members` are lent, no row changes its owner. Nor does any if
+        `members` is None, which means that they are unknown.
+        """
         registry, dataset = self._registry, snapshot.dataset
         list_workers = registry.list_owning_workers
         saved, block_count = yield from self._update_schedule(snapshot, locations, list_workers)
         self._hashed.pop(dataset, None)
         self._shares.pop(dataset, None)
+        absent = registry.list_lending_workers(members) if members else set()
+        borrowing = mark_borrowed_rows(
+            saved.table, absent, bool(absent - locations.inventories.keys())
+        )
         rebalancer = Rebalancer(saved.table, locations, registry.speeds, registry.row_limits)
-        if moves := rebalancer.move_ranges(self._budget, next(self._turns)):
+        may_move = members is not None and not borrowing
+        if may_move and (moves := rebalancer.move_ranges(self._budget, next(self._turns))):
             blocks = filter(None, (snapshot.get_block(rows[0]) for rows in moves))
             self._series[dataset].record_owners(blocks, moves, locations)
         self._budget.reserve_blocks(block_count)
         plan = _extract_plan(saved)
+        plan.parts[:] = ((name, borrowing.get(name, part)) for name, part in plan.parts)
         _check_plan(plan, snapshot)  # after an error, the next job starts without `saved`
         self._schedules[dataset] = saved
         return plan
@@ -194,7 +205,7 @@ class AssignmentPlanner:
             )
         ):
             yield work_budget.NEXT_TICK
-        plan = yield from self.create_plan(snapshot, locations)
+        plan = yield from self.create_plan(snapshot, locations, None)
         self.prepared_plans[snapshot.dataset] = snapshot, plan
         for name, part in plan.parts:
             part.pack_ranges(locations.get_files(name).keys, locations.versions[name])

@@ -24,6 +24,7 @@ _LOST_SECONDS = 1.0  # many workers that are late for this long are cut off, rat
 LATE_SECONDS = 0.45  # for an optional reply, on a link of any delay
 SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
 BRIEF_SILENCE_SECONDS = 15.0  # a commit waits this long for the scan of a worker that it needs
+_LENDING_SECONDS = 600.0  # after this absence, replicas take the rows of a worker as their own
 _PACKING_SECONDS_PER_ROW = 150e-9
 _OWN_CACHE_SHARE = 0.85  # the rest of a cache is for the rows of a failed or slow worker
 _MAXIMUM_WARMING_SHARE = 0.125  # the replicas' caches have no room for the rows of more workers
@@ -144,11 +145,16 @@ class WorkerRegistry:
             if not worker.is_warming_up
         ]
 
-    def is_recently_heard(self, name: str) -> bool:
+    def is_recently_heard(self, name: str, seconds: float = BRIEF_SILENCE_SECONDS) -> bool:
         """For a worker that has never connected, count from the first connection of any worker."""
         worker, start = self._workers.get(name), self._first_connected_at or 0.0
         heard_at = worker.last_message_time if worker else self._last_message_times.get(name, start)
-        return self.now - heard_at <= BRIEF_SILENCE_SECONDS
+        return self.now - heard_at <= seconds
+
+    def list_lending_workers(self, members: Collection[str]) -> set[str]:
+        """Return the `members` that have no part in a plan, and that may still return."""
+        absent = set(members) - self.list_owning_workers() - self.draining_workers
+        return {name for name in absent if self.is_recently_heard(name, _LENDING_SECONDS)}
 
     def are_members_arriving(
         self, members: Collection[str], scanned: Collection[str], row_count: int
