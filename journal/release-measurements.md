@@ -3,6 +3,173 @@
 [performance.md](../docs/performance.md) has one current figure for each case. This file has the targets, the commits, the worse
 runs and the earlier releases. Times are seconds, as median (worst).
 
+## Release 0.6.0: the last series, and figures that left the manual
+
+The peers, the other models and the components ran at 2d0cb056, at load averages of 16 to 33. The peers had 8 million rows instead of 20, to stay within 12 GB of memory.
+scikit-learn was then faster than glum. Through Python, fewround took 0.210 (0.253) cold, and through the command 0.176 (0.195) loaded. Its largest drift was 3.3e-7.
+
+**Clustered errors took 10.4 s, where the manual had 0.71** for 20 million rows on 8 workers. That figure was from 0.4.0. Since 0.5.0 each cluster has 256 buckets, which keeps the
+errors within 1%, and each row of that case is a cluster. Four `covariance` exchanges take 10.06 s. 0.5.0 was not timed beside it, but its sketch has the same size. No other case was much slower for each row and core.
+
+The following series are of earlier builds of 0.6.0, or of the release that they name.
+
+### Peers at 20 million rows
+
+On 8 cores, with 0.4.0. With 0.6.0 on two cores, a loaded fit took 0.23 s through Python, against 19.6 s for glum in `float64`.
+
+| Software | Load and fit | Standard errors |
+|---|---|---|
+| **fewround**, cold, through the command | **0.27** (0.79) | Yes |
+| glum 3.4.1, `float32` | 9.65 (9.66) | No |
+| scikit-learn 1.9.1 | 12.9 | No |
+| H2O 3.46 | 30.9 | Yes |
+| Spark MLlib 4.3 | 36.5 | Yes |
+
+### Other rows and cores
+
+A ratio is to 0.5.0. With 400 million rows, 0.5.0 needed 36 to 46 core-seconds of idle work after each fit, and 4,286 for the first fits of 50 models.
+
+| 50 million rows | Monthly files | Ratio | Independent rows | Ratio | Resampled freMTPL2freq | Ratio |
+|---|---|---|---|---|---|---|
+| Loaded | 0.16 (0.23) | 1.4 | 0.45 (0.50) | 1.5 | 0.39 (0.40) | 1.2 |
+| Two splines of floats | 0.34 (0.37) | 10 | 1.4 (1.8) | 4.1 | | |
+| Binomial | 0.19 (0.23) | 3.5 | 0.56 (0.60) | 1.3 | | |
+
+`main_job.py --rows 50e6 --workers 1 --cores 2` has one worker with two cores. With 20 clients, a time is the total divided by the number of fits.
+
+| Case | Monthly files: seconds | Core-seconds | Ratio | Independent rows: seconds | Core-seconds | Ratio |
+|---|---|---|---|---|---|---|
+| The first commit | 4.2 (4.8) | 7.5 | 1.1 | 5.4 (5.9) | 9.6 | 0.76 |
+| Cold | 0.30 (0.36) | 0.39 | 5.0 | 0.52 (0.68) | 0.75 | 2.4 |
+| Loaded | 0.21 (0.22) | 0.26 | 1.7 | 0.38 (0.45) | 0.57 | 1.4 |
+| 20 clients | 0.16 (0.17) | 0.26 | 1.7 | 0.33 (0.33) | 0.56 | 1.5 |
+
+### Nights, with 0.4.0
+
+| `nightly.py` | Rows and workers | Commit | Refit |
+|---|---|---|---|
+| `large_files` | 50 million on one, with 2 million a night; first commit 3.4 s | 0.24 (0.31) | |
+| `small_files --compact --files 1000` | 2 million on 16, with 8 cores | 0.14 (0.17) | 0.18 (0.25) |
+| `--files 40000` | The same | 0.47 (0.54) | 0.42 (0.46) |
+| `--files 210000` | 20 million; first commit 35 s, cold fit 14 s | 2.74 (2.75) | 1.53 (1.65) |
+
+### Other models and files
+
+The first two tables are of 0.4.0.
+
+`features.py families layouts review`: 8 million rows on 8 workers, through the command. The Python client saves about 0.05 s.
+
+| Case | Cold | Loaded |
+|---|---|---|
+| Poisson | 0.20 (0.24) | 0.15 (0.15) |
+| Gaussian | 0.17 (0.18) | 0.12 (0.13) |
+| Binomial | 0.25 (0.25) | 0.18 (0.18) |
+| Gamma | 0.27 (0.35) | 0.22 (0.26) |
+| Tweedie | 0.30 (0.30) | 0.23 (0.24) |
+| Negative binomial | 0.27 (0.38) | 0.24 (0.28) |
+| 500 parameters | 0.59 (0.67) | 0.58 (0.61) |
+| 40 numeric columns | 0.94 (1.07) | 0.43 (0.46) |
+| 4,000 files | 0.26 (0.26) | 0.21 (0.24) |
+| `evaluate` | | 0.37 (0.43) |
+| `verify --recompute` | | 1.40 (1.43) |
+
+`features.py penalties splines selection inference`: 20 million rows on 8 workers, loaded, through Python.
+
+| Case | Seconds |
+|---|---|
+| No penalty | 0.23 (0.24) |
+| Elastic net | 0.24 (0.25) |
+| Credibility of two factors | 0.27 (0.28) |
+| Robust errors | 0.42 (0.70) |
+| Clustered errors | 0.71 (0.74) |
+| Probit link | 0.60 (0.61) |
+| `--shape auto` | 1.82 (1.88) |
+| A monotonic spline | 0.77 (0.79) |
+| Two splines of integers | 0.45 (0.49) |
+| Two splines of floats | 1.07 (1.14) |
+| 15 one-way tables | 0.64 (0.67) |
+| Tests of 15 dropped terms | 1.48 (1.59) |
+| Tests of 20 added terms | 0.71 (0.76) |
+| Five folds | 0.68 (0.71) |
+| A 20-point lasso path with five folds | 7.36 (7.64) |
+
+`lookups.py --rows 12e6 --workers 3 --cores 3 --repeats 11 --keys N`: the main job's formula and a zone from a
+[lookup table](../docs/combined-models.md), loaded, through Python, on a busy machine. The comparison has the zone as a column.
+
+| Keys | Time | Stored zone | Integer keys | Text keys |
+|---|---|---|---|---|
+| 35,000 | Job | 0.193 (0.220) | 0.205 (0.230) | 0.209 (0.240) |
+| | Call in Python | 0.211 (0.246) | 0.225 (0.257) | 0.234 (0.267) |
+| | First call | 0.3 | 0.9 | 0.8 |
+| 1,000,000 | Job | 0.166 (0.221) | 0.181 (0.223) | 0.183 (0.253) |
+| | Call in Python | 0.183 (0.247) | 0.233 (0.281) | 0.247 (0.338) |
+| | First call | 0.4 | 2.7 | 7.3 |
+
+The passes over the rows take the same time in each case. A million keys add 0.05 s to each call, in which the table is sent, saved
+twice and returned. The first call also converts the CSV file and decodes the column of postcodes.
+
+`impact.py --rows 12e6 --workers 3 --cores 3 --repeats 9`: an [impact analysis](../docs/impact.md) with a cap, loaded, through Python, on a busy machine.
+
+| Baseline | 15 terms | Ratio to `evaluate` | 3 terms | Ratio to `evaluate` |
+|---|---|---|---|---|
+| None | 0.59 (0.66) | | 0.22 (0.26) | |
+| A fit | 0.74 (1.76) | 1.27 | 0.37 (0.39) | 1.64 |
+| A rebased column | 0.70 (0.80) | 1.19 | 0.41 (0.48) | 1.85 |
+| None, with a two-way table | 0.67 (0.79) | | 0.36 (0.43) | |
+| A fit, with a two-way table | 0.82 (0.91) | 1.22 | 0.50 (0.59) | 1.41 |
+
+`features.py filing --rows 5000000 --workers 3`: on 3 cores of a busy machine, loaded, through Python.
+
+| Case | Seconds |
+|---|---|
+| A fit without a penalty | 0.11 (0.13) |
+| With a credibility, a bounded and a monotonic term | 0.18 (0.18) |
+| Tests of that model's 15 dropped terms | 0.76 (0.78) |
+| A screen of 105 interactions | 1.59 (1.68) |
+| Tweedie, with a given power | 0.14 (0.17) |
+| `--power auto` | 0.72 (0.77) |
+| `evaluate` | 0.28 (0.28) |
+| With three two-way tables | 0.32 (0.33) |
+| The same for a binomial model, with its AUC | 0.39 (0.43) |
+| `describe` with 15 tables, of one response | 0.34 (0.35) |
+| Of three responses | 0.39 (0.43) |
+
+`scoring.py --workers 3 --cores 3 --repeats 3`: [scoring in place](../docs/scoring.md) with the main job's 60 coefficients and 19 columns, through the command.
+
+| Output | 20,000 rows | 20 million rows |
+|---|---|---|
+| One column and the prediction | 0.17 (0.17) | 1.29 (1.30) |
+| All columns | 0.19 (0.21) | 3.33 (3.37) |
+
+[`export`](../docs/export.md) of that fit takes 1.2 to 1.6 s in either format, and DuckDB runs its query on the 20 million rows in 1.8 s.
+
+### Restarts and slow nodes, against 0.5.0
+
+These precede the [hedges of overdue tasks](hedges.md).
+
+`benchmarks/resilience.py` runs three coordinators, etcd and 12 workers with 12 million rows in all, on 4 shared cores. The long job is a lasso path with five
+folds, which takes 6 to 9 s. The other cases have eight clients, and give a share of the throughput before and after the fault. Each figure is one run. An
+interval has only about 30 fits, and without any fault it gave 81% to 95%, so small differences mean nothing.
+
+| Case | 0.5.0 | 0.6.0 |
+|---|---|---|
+| The workers' time for the long job, if the leader is killed at 80% | 1.81 times | 0.88, 1.02 times |
+| That job with a kill of the leader every 3 s | Fails | Completes, after 1 and 6 kills |
+| The leader at a tenth of its speed: the first 15 s; the next 12 s | 39%; 33% | 27%; 104% |
+| The leader 0.3 s further from etcd | 5%; 0% | 97%; 71% |
+
+These cases ran three times each on an otherwise idle machine, as median (worst). They had 10 cores, but the last two of this release had 16. The last predates a
+[change](slow-nodes.md#why-the-throughput-fell-after-the-worker-was-known-to-be-slow) that raised its second interval to about 93% on a busy machine.
+
+| Case | 0.5.0 | 0.6.0 |
+|---|---|---|
+| A rolling restart of the coordinators | 81% (79%) | 93% (91%) |
+| A rolling restart of the workers | 64% (58%) | 83% (82%) |
+| One worker at a tenth of its speed: the first 15 s; the next 12 s | 23% (20%); 23% (22%) | 56% (54%); 65% (65%) |
+
+A slow leader or link caused one handover, and a slow worker was found once and recovered once. With four busy loops for each core, no leader changed and no worker
+counted as slow.
+
 ## Release 0.4.0: targets
 
 Most one-machine figures are from two 32-core AMD EPYC virtual machines, and neither was quiet. A is a fresh machine that ran several
