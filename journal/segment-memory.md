@@ -106,3 +106,5 @@ The joins had five faults:
 The last fit of both runs was checked. A join of all rows takes 19 core-seconds of idle time, against about 14 without stages. Beside the old segments its builder has the least memory, so its
 parts are smaller, and a fit costs 1.1 where it costs 0.9 after a first commit of all months. A join after every month would save 29% of each pass in half of
 the months, and double that work. A delivery of a few series in each night would then rewrite large segments nightly, so the threshold stays at 1.5.
+
+A join writes each new segment before it removes the old ones. With a quota of 2.4 GB it therefore failed, the fourth month found no space, and a fit took 3.9 s. With 3.1 GB it succeeds.
