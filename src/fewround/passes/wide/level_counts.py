@@ -1,6 +1,6 @@
 """The pass that counts each level's rows, and finds its parents and the heavy cells."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 
@@ -43,6 +43,8 @@ class LevelCountsRequest(DesignRequest[LevelCounts], frozen=True):
     """Each of `blocks` has the index of a factor, and then of those that its levels determine."""
 
     blocks: tuple[tuple[int, ...], ...]
+    # Of each block's levels, on all workers. A task's rows alone must then make a cell heavy.
+    pooled_row_counts: tuple[FloatArray, ...] = ()
 
     def create_result(self) -> LevelCounts:
         class_count = count_response_classes(get_family(self.design.specification))
@@ -76,7 +78,9 @@ class LevelCountsRequest(DesignRequest[LevelCounts], frozen=True):
         yield add_batch
         for by_index in finders:
             result.parents |= {str(index): item.list_pairs() for index, item in by_index.items()}
-        result.cells = search.list_cells() if search else set()
+        if search:
+            row_counts = [counts[0] for counts in result.counts]
+            result.cells = search.list_cells(row_counts, self.pooled_row_counts or row_counts)
 
 
 class _ParentFinder:
@@ -103,11 +107,13 @@ class _CellSearch:
 
     def __init__(self, sizes: list[int], row_count: int) -> None:
         self._stride = max(row_count // (_SEARCHED_ROW_COUNT * max(sizes)), 1)
+        self._generator = np.random.default_rng(0)
         self._slots = list(map(create_partner_slots, sizes))
         self._totals = [np.zeros((size, 2)) for size in sizes]
 
     def add_rows(self, batch: EncodedBatch, levels: list[Levels]) -> None:
-        rows = slice(None, None, self._stride)
+        # Monthly files have a policy at equal positions, so a fixed start samples all its months.
+        rows = slice(self._generator.integers(self._stride), None, self._stride)
         levels = [np.ascontiguousarray(indices[rows]) for indices in levels]
         weights = np.ones(len(levels[0]))
         for column in filter(None, (batch.exposure, batch.weights)):
@@ -116,8 +122,14 @@ class _CellSearch:
             count_partners(self._slots[side], levels[side], levels[1 - side], weights)
             add_level_sums(self._totals[side], levels[side], weights)
 
-    def list_cells(self) -> set[Label]:
+    def list_cells(
+        self, row_counts: Sequence[FloatArray], pooled_row_counts: Sequence[FloatArray]
+    ) -> set[Label]:
         first, second = (totals[:, 0] for totals in self._totals)
+        first_scales, second_scales = (
+            pooled / np.maximum(counts, 1)
+            for counts, pooled in zip(row_counts, pooled_row_counts, strict=True)
+        )
         cells: set[Label] = set()
         for side, slots in enumerate(self._slots):
             levels, positions = np.nonzero(slots[:, ROW_COUNT] >= _MINIMUM_CELL_ROW_COUNT)
@@ -126,6 +138,7 @@ class _CellSearch:
             rows, columns = (partners, levels) if side else (levels, partners)
             products = first[rows] * second[columns]
             excess = found[:, WEIGHT] - products / first.sum()
+            products *= first_scales[rows] * second_scales[columns]
             is_heavy = excess > HEAVY_CELL_SCORE * np.sqrt(products)
             cells.update((rows * len(second) + columns)[is_heavy].tolist())
         return cells

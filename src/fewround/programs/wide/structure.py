@@ -14,12 +14,14 @@ from scipy import sparse
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.model.design.design import Design, Factor, Term
 from fewround.model.design.wide_terms import DesignSplit, IndexArray
-from fewround.passes.wide.level_counts import LevelCountsRequest
+from fewround.passes.wide.level_counts import LevelCounts, LevelCountsRequest
 from fewround.programs.wide.level_priors import LevelPrior, create_level_prior
 from fewround.programs.wide.level_solver import SparseMatrix
 from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.exchange import Steps, run_exchange
+
+_CELLS_PER_LEVEL = 2  # at most, after one search; a cell adds as much to a border as a level
 
 
 @dataclass(frozen=True)
@@ -158,7 +160,7 @@ def bind_structure(split: DesignSplit, constant: FloatArray) -> Steps[WideStruct
     design = structs.replace(split.dense, factors=factors, variables=(), terms=())
     indices = iter(range(len(terms)))
     block_indices = tuple(tuple(next(indices) for _ in group) for group in groups.values())
-    result = yield from run_exchange("level_counts", LevelCountsRequest(design, block_indices))
+    result = yield from _count_levels(LevelCountsRequest(design, block_indices))
     blocks: list[Block] = []
     start = len(split.dense_indices)
     for counts, (first, *others) in zip(result.counts, block_indices, strict=True):
@@ -175,6 +177,16 @@ def bind_structure(split: DesignSplit, constant: FloatArray) -> Steps[WideStruct
         blocks.append(Block(factors[first], tuple(items), counts[0], levels))
     cells = np.sort(np.array(list(result.cells), np.float64))
     return WideStructure(split, tuple(blocks), cells, constant)
+
+
+def _count_levels(request: LevelCountsRequest) -> Steps[LevelCounts]:
+    """One policy's months can make a cell heavy on its worker, and such cells add up."""
+    result = yield from run_exchange("level_counts", request)
+    row_counts = tuple(counts[0] for counts in result.counts)
+    if len(result.cells) <= _CELLS_PER_LEVEL * sum(map(len, row_counts)):
+        return result
+    request = structs.replace(request, pooled_row_counts=row_counts)
+    return (yield from run_exchange("level_counts", request))
 
 
 def _is_first(term: Term) -> bool:
