@@ -143,14 +143,42 @@ replicas read 0.3 to 1 GB for them. The restart and the full cache were not sepa
 
 All 49 saved results passed `verify`. Those with equal rows and response differed by at most 0.0005 standard errors, which includes 0.5.0's. None was recomputed from the files.
 
+## The fourth table
+
+This is commit 186c2a08 on 100 new machines, with [hedges instead of offers](hedges.md) and [the changes to a worker's memory](segment-memory.md). That entry also shows that
+the cache did not cause the third table's times. 0.5.0 did not run again.
+
+| Seconds | The first commit | The first fit | A new formula | A night | 50 models: first fits; night |
+|---|---|---|---|---|---|
+| Median (worst) | 168 | 7.3 | 2.5 (3.1), of seven | 6.7 (6.7), of three | 88; 57 |
+
+| Phase of a new formula | Sent | 50% | 90% | Last | Computing | Sending | Stolen | Waiting for its task | Waiting for other workers |
+|---|---|---|---|---|---|---|---|---|---|
+| Sample and summary | 0.13 | 0.26 | 0.30 | 0.40 | 52% | 13% | 2% | 16% | 17% |
+| First round | 0.41 | 1.01 | 1.13 | 1.25 | 76% | 3% | 1% | 3% | 18% |
+| Second round | 1.26 | 2.04 | 2.21 | 2.39 | 77% | 3% | 1% | 1% | 18% |
+| The result is saved and returned | | | | 2.53 | | | | | |
+
+The tails fell from 2.0 s to 0.7. These hosts also stole less time, so not all of that gain is the hedges'. No worker was killed, and the largest peak was 3.3 GiB.
+
+| Phase of a night | Sent | 50% | 90% | Last | Computing | Sending | Stolen | Waiting for its task | Waiting for other workers |
+|---|---|---|---|---|---|---|---|---|---|
+| Upload of the delivery, and scan | 0.16 | 0.37 | 0.54 | 0.71 | 34% | 6% | 1% | 29% | 28% |
+| Hashes of the new rows | 0.86 | 2.89 | 3.36 | 4.19 | 74% | 7% | 2% | 5% | 12% |
+| Round, with stored sums | 0.90 | 3.24 | 4.30 | 5.21 | 17% | 2% | 1% | 5% | 74% |
+| Two exchanges for the delivery's statistics | 5.25 | 5.90 | 6.05 | 6.26 | 52% | 6% | 3% | 10% | 30% |
+| The result is saved and judged | | | | 6.70 | | | | | |
+
+**An upgrade of that cluster to commit 633d2996 went badly.** A job was planned while half of the workers still compiled, and the others received their rows for good. Those workers
+exceeded their disk quotas, and fits took 9 to 44 s. The kernel also killed workers whose failed builds had leaked. [Both are fixed](segment-memory.md#a-full-quota-on-100-machines), after this cluster had ended.
+
+The script then fitted a snapshot whose files a night had already replaced, and waited for them. That lost the time for fits while a worker fails, which ran
+only [on 496 machines](eight-hundred-machines.md). The comparison of this run's results exceeded its timeout, so they have only their own certificates.
+
 ## What stands in the way
 
 | Obstacle | Measurement |
 |---|---|
-| The cache holds 400 million policy-months with little to spare, and a worker past it is far slower | 4.8 s at 41.6 billion rows, and 26 to 40 s at 43.2 |
-| Hedges and takeovers still assume that a replica needs 80 ns for a row | 4 tasks for each worker in the third run |
-| Offers do not end the tail of a round. A task's step is a whole segment of up to 156 million rows, which cannot be released once it has begun | Tails of 0.9 to 1.0 s after rounds whose median is 0.6 to 0.8 s |
-| A task that reads monthly files computes month by month, so it has started every offered series | An independent tester (a model) saw no release in over 40 scoring jobs |
-| Two whole rounds | 1.25 of a typical worker's 1.4 core-seconds, against a limit of 0.2 |
-| A night's hashes decode all 70 columns | 1.4 core-seconds, against a limit of 0.5 for the whole night |
-| The first commit has five exchanges, and each waits for its slowest worker | Workers computed for 49% of its 170 s |
+| The rounds run at a quarter to a third of the roofline | 1.25 of a typical worker's 1.35 core-seconds, against a limit of 0.2 |
+| A night's hashes decode all 70 columns | 1.7 core-seconds, against a limit of 0.5 for the whole night |
+| The first commit has five exchanges, and each waits for its slowest worker | Workers computed for 56% of its 168 s |
