@@ -154,14 +154,14 @@ def _create_columns(frame, names):
     return sparse.hstack(parts, "csr"), members
 
 
-def _create_graph_penalty(labels, pairs):
-    """Return the matrix, and the indicator of the main part."""
+def _create_graph_penalty(labels, pairs, row_counts):
+    """Return the matrix, and the indicator of the main part, which is the largest with rows."""
     positions = pd.Index(labels).get_indexer([str(label) for pair in pairs for label in pair])
     adjacency = np.zeros((len(labels),) * 2)
     adjacency[positions[::2], positions[1::2]] = adjacency[positions[1::2], positions[::2]] = 1
     _, parts = csgraph.connected_components(adjacency)
     sizes = np.bincount(parts)
-    is_main = parts == sizes.argmax()
+    is_main = parts == np.where(np.bincount(parts, row_counts) > 0, sizes, 0).argmax()
     return csgraph.laplacian(adjacency) + np.diag(~is_main / sizes[parts]), is_main
 
 
@@ -222,7 +222,8 @@ def fit_pooled(fit, frame):
         indices, labels = map(list, zip(*members[entry.term], strict=True))
         block, rank = np.eye(len(indices)), len(indices)
         if graph := re.search(r"graph='?(\w+)", entry.term):
-            block, is_main = _create_graph_penalty(labels, load_graph(model.graphs, graph[1]))
+            pairs, row_counts = load_graph(model.graphs, graph[1]), matrix[:, indices].sum(axis=0)
+            block, is_main = _create_graph_penalty(labels, pairs, row_counts)
             constraints, rank = np.column_stack([constraints, np.zeros(size)]), rank - 1
             constraints[indices, -1] = is_main
         penalty[np.ix_(indices, indices)] = entry.strength * block

@@ -7,7 +7,8 @@ import fewround
 from fewround.programs.binding import wide_terms
 from fewround.programs.wide import rounds
 from fewround.protocol.saved_fits import extract_saved_fit
-from tests.support.combinations import verify_on_frame
+from tests.support.combinations import refit_on_sources, verify_on_frame
+from tests.support.rows import create_source
 from tests.support.wide_models import (
     FAMILIES,
     POSTCODE,
@@ -164,6 +165,25 @@ def test_islands_and_repeated_pairs_of_a_graph():
     fit = fewround.fit(ROWS, f"claims ~ {terms}", exposure="exposure", graphs={"grid": pairs})
     check_against_pooled_fit(fit, ROWS)
     assert verify_on_frame(fit, ROWS) == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="verification divides by the rounding error of a standard error that is exactly 0",
+)
+def test_refit_in_which_every_graph_label_is_new_is_verified():
+    """The main part is then one island, whose coefficient the constraint fixes at 0.
+
+    The rounding errors of the fit and the recomputation can be equal, so one seed is not enough.
+    """
+    formula, problems = f"claims ~ age + mrf(postcode, graph=grid) + {POSTCODE}", []
+    for seed in range(6):
+        rows = create_territory(6000, 8, 10, rate=1.0, seed=seed)
+        fit = fewround.fit(rows, formula, exposure="exposure", graphs={"grid": list_grid_pairs(8)})
+        rows["postcode"] = rows.postcode.str.replace("P", "Q")
+        problems += verify_on_frame(refit_on_sources(fit, [create_source(rows)]), rows)
+    assert [text for text in problems if "pooled" in text] == []
 
 
 def test_recomputation_finds_a_moved_level():

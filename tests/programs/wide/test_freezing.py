@@ -107,3 +107,14 @@ def test_new_label_of_an_unshrunk_frozen_factor_is_refused():
 def test_freezing_needs_a_wide_factor():
     with pytest.raises(RefusalError, match="has no wide factor"):
         fewround.fit(ROWS, f"claims ~ {VEHICLE}", frozen_refits=1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a frozen refit does not count unseen labels"
+)
+def test_frozen_refit_reports_the_row_count_at_the_average_level():
+    rows = ROWS.assign(postcode=ROWS.postcode.str[1:])
+    unseen_rows = rows[:137].assign(postcode=rows.postcode[:137].str.removeprefix("0"))
+    full = fewround.fit(rows, f"claims ~ age + {POSTCODE}", exposure="exposure", frozen_refits=1)
+    frozen = refit(full, [create_source(rows), create_source(unseen_rows)])
+    assert "137 rows with an unseen level used the average level" in frozen.summary()
