@@ -94,4 +94,8 @@ so that sample had all 24 months of a twentieth of the policies, and about four 
 | If the cells are too many, search again with the pooled row counts of the levels | Chosen too. It bounds the border, and costs an exchange only then. It can miss a fleet that is spread over all workers, which costs rounds but not the proof |
 | Add up each candidate's weight over the workers | Not built. It is exact, but replies merge only by position or as sets |
 
+With both changes, at commit cdd6f19e, **the fit completed in 317 s** on 43.6 billion rows, with five rounds. Each of the two rounds with a border took 65 s, the others 24 to 26 s, and
+each of two products 31 s. So the workers' passes take more of the time than the leader's link, because they read columns and not segments. The workers wrote other files
+meanwhile, at the idle priority. The result was not recomputed.
+
 The leader still merges the first search's cells, so hundreds of workers with a few million monthly rows each could take much of its memory. That was not measured.
