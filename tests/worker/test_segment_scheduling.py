@@ -3,12 +3,14 @@
 import asyncio
 
 import pytest
+from structlog.testing import capture_logs
 
+from fewround.blocks.reading.reader import BlockUnavailableError
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.protocol.messages import count_rows
 from fewround.segments import record_flow
 from fewround.segments.builder import SegmentBuilder
-from fewround.worker import segment_planner
+from fewround.worker import segment_packer, segment_planner
 from fewround.worker.segments import compaction, groups
 from tests.support.blocks import DATASET
 from tests.support.segment_workers import ROW_COUNT, SegmentWorker
@@ -159,3 +161,16 @@ async def test_job_that_ends_during_a_build_does_not_repeat_it(tmp_path, monkeyp
     await call
     await worker.wait_for_idle_work()
     assert len(builders) == len(worker.records) == 1
+
+
+@run_in_event_loop
+async def test_build_that_loses_a_compared_file_logs_no_error(tmp_path, monkeypatch):
+    def raise_unavailable(writer, batch):
+        raise BlockUnavailableError(batch.block_id, "It has changed since it was hashed.")
+
+    monkeypatch.setattr(segment_packer._GroupWriter, "_read_periods", raise_unavailable)
+    worker = SegmentWorker(tmp_path, monkeypatch)
+    with capture_logs() as logs:
+        await worker.commit_rows(worker.write_months([0], range(4)))
+    assert {x["log_level"] for x in logs if x["event"] == "segment_not_built"} == {"info"}
+    assert not worker.records

@@ -10,6 +10,7 @@ from itertools import chain, groupby
 
 import structlog
 
+from fewround.blocks.reading.reader import BlockUnavailableError
 from fewround.columns.memory import POOL
 from fewround.passes.pack_request import PackRequest
 from fewround.passes.row_hashes import HashResult
@@ -53,7 +54,14 @@ _BUILD_BYTES_PER_ROW = 64  # at most
 _RETAINED_POOL_BYTES = 2**28
 _SPARSE_SHARE = 0.02  # well below the builder's limit
 _MAXIMUM_SEGMENT_COUNT = 16  # of one group, whose files may differ in their columns or types
-_BUILD_ERRORS = PackingError, SegmentMismatchError, BufferDamagedError, OSError, MemoryError
+_BUILD_ERRORS = (
+    PackingError,
+    SegmentMismatchError,
+    BufferDamagedError,
+    OSError,
+    MemoryError,
+    BlockUnavailableError,
+)
 
 logger = structlog.get_logger()
 
