@@ -99,3 +99,16 @@ each of two products 31 s. So the workers' passes take more of the time than the
 meanwhile, at the idle priority. The result was not recomputed.
 
 The leader still merges the first search's cells, so hundreds of workers with a few million monthly rows each could take much of its memory. That was not measured.
+
+## 200 billion rows
+
+The same workers then had 403 million policy-months each, in 202,368 files of 20 columns, at commit cdd6f19e.
+
+| Case | Seconds |
+|---|---|
+| The first commit | About 340, by the leader's log. The script's client had ended at its timeout of 330 |
+| The first fit | 11.4 |
+| A new formula, in five runs while the replicas were packed; in five afterwards | 7.4 (9.3); 7.8 (7.9) |
+
+The two exchanges took about 2 s each. The other 3 s were outside them, against 0.5 s with a quarter of the files, and were not traced. No worker was killed, and the
+largest peak was 2.5 GiB. The 11 results passed `verify`, and differed by at most 0.0001 standard errors. None was recomputed, and no night ran.
