@@ -23,7 +23,7 @@ __all__ = [
     "terms",
     "vacuum_directory",
 ]
-__version__ = "0.6.0"
+__version__ = "0.7.0.dev0"
 
 # Modules that a command imports before its first request use this, since `typing` takes 5 ms.
 TYPE_CHECKING = False

@@ -320,7 +320,7 @@ def test_load_returns_what_was_saved_and_rejects_other_files(frequency, tmp_path
     contents = {
         path.read_text()[:-9]: "truncated",
         "[]": "not a fewround result",
-        '{"format_version": 6}': "later release",
+        '{"format_version": 7}': "later release",
         header + '"refused"}': "'refused'",
         header + '"complete"}': "damaged.*`manifest`",
     }

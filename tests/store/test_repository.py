@@ -247,10 +247,10 @@ async def test_old_copy_is_behind_however_many_writes_follow(tmp_path):
 
 @run_in_event_loop
 async def test_later_format_version_is_refused_unchanged(create_store):
-    store, head = create_store(), {"head": msgspec.msgpack.encode({"format_version": 6})}
+    store, head = create_store(), {"head": msgspec.msgpack.encode({"format_version": 7})}
     await store.acquire_leadership("later release")
     await store.write(store.leadership_number, head)
-    with pytest.raises(StoreFormatError, match="format version 6"):
+    with pytest.raises(StoreFormatError, match="format version 7"):
         await Repository.open(store)
     assert await read_entries(store) == head
     await store.close()

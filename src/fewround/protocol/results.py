@@ -17,7 +17,7 @@ from fewround.protocol.design_notes import describe_design
 from fewround.protocol.impact import Impact
 from fewround.protocol.specification import ModelSpecification
 
-FORMAT_VERSION = 5  # earlier versions lack only fields that have a default
+FORMAT_VERSION = 6  # earlier versions lack only fields that have a default
 FRAME_BLOCK_ID = "frame"
 EXACT_CLUSTER_COUNT = 1000  # a larger `cluster_count` may be an estimate
 NORMAL_QUANTILE = 1.959963984540054  # of the results' two-sided 95% intervals

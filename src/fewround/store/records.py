@@ -16,7 +16,7 @@ from fewround.protocol.sources import SharedLocation
 from fewround.protocol.tables import TableState
 from fewround.store.table_migration import WorkerTableVersion
 
-STORE_FORMAT_VERSION = 5  # docs/store.md lists what the earlier versions lack
+STORE_FORMAT_VERSION = 6  # docs/store.md lists what the earlier versions lack
 
 HEAD_KEY = "head"
 LEADERSHIP_PREFIX = "terms/"  # + `Head.term_id`: the last revision of a leadership that has ended
