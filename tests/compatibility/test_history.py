@@ -5,10 +5,10 @@ import shutil
 import pytest
 
 from tests.support.cluster import run_cluster
-from tests.support.fixtures import FORMAT_1, FORMAT_4, read_result
+from tests.support.fixtures import FORMAT_1, FORMAT_4, FORMAT_5, read_result
 
 
-@pytest.mark.parametrize("directory", [FORMAT_1, FORMAT_4], ids=lambda path: path.name)
+@pytest.mark.parametrize("directory", [FORMAT_1, FORMAT_4, FORMAT_5], ids=lambda path: path.name)
 def test_results_keep_their_bytes_through_a_vacuum_a_deletion_and_a_restore(directory, tmp_path):
     for name in ("state", "data"):
         shutil.copytree(directory / name, tmp_path / name)

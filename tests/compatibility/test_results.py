@@ -19,19 +19,23 @@ from tests.support.fixtures import (
     FORMAT_2,
     FORMAT_3,
     FORMAT_4,
+    FORMAT_5,
     get_result_path,
     read_result,
 )
 
 ALL_FITS = [(directory, name) for directory, names in FITS.items() for name in names]
 OTHER_RESULTS = [(FORMAT_1, "evaluation")]
-OTHER_RESULTS += product((FORMAT_2, FORMAT_3, FORMAT_4), ("evaluation", "terms", "description"))
-OTHER_RESULTS += [(FORMAT_3, "night"), (FORMAT_4, "night")]
+OTHER_RESULTS += product(
+    (FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5), ("evaluation", "terms", "description")
+)
+OTHER_RESULTS += [(FORMAT_3, "night"), (FORMAT_4, "night"), (FORMAT_5, "night")]
 PREDICTED_ROWS = {
     FORMAT_1: slice(20),
     FORMAT_2: slice(None, None, 20),
     FORMAT_3: slice(None, None, 20),
     FORMAT_4: slice(None, None, 20),
+    FORMAT_5: slice(None, None, 20),
 }
 
 
@@ -106,7 +110,7 @@ def test_comparison_finds_the_rewritten_block(directory, capsys):
     assert [block["path"] for block in rewritten] == ["year=2031/d.parquet"]
 
 
-@pytest.mark.parametrize("directory", [FORMAT_3, FORMAT_4], ids=format_id)
+@pytest.mark.parametrize("directory", [FORMAT_3, FORMAT_4, FORMAT_5], ids=format_id)
 def test_compact_result_verifies_and_has_the_summary_of_the_full_one(directory):
     compact = Fit.load(directory / "expected/night-compact.json")
     assert compact.verify() == []

@@ -19,6 +19,7 @@ from tests.support.fixtures import (
     FORMAT_2,
     FORMAT_3,
     FORMAT_4,
+    FORMAT_5,
     get_result_path,
     read_result,
 )
@@ -28,7 +29,8 @@ SOURCES = [(FORMAT_1, source) for source in ("store", "backup-in-sqlite", "backu
 SOURCES += [(FORMAT_2, "store"), (FORMAT_2, "backup-in-etcd")]
 SOURCES += [(FORMAT_3, "store"), (FORMAT_3, "backup-in-etcd")]
 SOURCES += [(FORMAT_4, "store"), (FORMAT_4, "backup-in-etcd")]
-RESULT_COUNTS = {FORMAT_1: 9, FORMAT_2: 17, FORMAT_3: 18, FORMAT_4: 18}
+SOURCES += [(FORMAT_5, "store"), (FORMAT_5, "backup-in-etcd")]
+RESULT_COUNTS = {FORMAT_1: 9, FORMAT_2: 17, FORMAT_3: 18, FORMAT_4: 18, FORMAT_5: 18}
 
 
 def read_expected_dataset(directory):
@@ -107,7 +109,7 @@ def test_snapshots_tombstones_and_pieces_are_unchanged(cluster, directory):
 def test_commit_without_changes_keeps_its_key(cluster, directory):
     """Earlier formats did not store such a key."""
     options = {"expect_rows": 1599, "idempotency_key": "unchanged"}
-    has_key = directory in (FORMAT_3, FORMAT_4)
+    has_key = directory in (FORMAT_3, FORMAT_4, FORMAT_5)
     with pytest.raises(ClientError, match="other options" if has_key else "1,599"):
         cluster.client.commit_dataset("claims", **options)
 

@@ -14,10 +14,11 @@ FORMAT_1 = Path(__file__).parents[1] / "fixtures" / "format-1"
 FORMAT_2 = FORMAT_1.with_name("format-2")
 FORMAT_3 = FORMAT_1.with_name("format-3")
 FORMAT_4 = FORMAT_1.with_name("format-4")
+FORMAT_5 = FORMAT_1.with_name("format-5")
 FAMILY_FITS = ("poisson", "gamma", "binomial", "tweedie", "negative-binomial", "gaussian")
 FEATURE_FITS = ("spline", "probit", "elastic-net", "credibility", "time-zone", "refit")
 FITS = {FORMAT_1: FAMILY_FITS, FORMAT_2: FAMILY_FITS + FEATURE_FITS}
-FITS[FORMAT_3] = FITS[FORMAT_4] = FITS[FORMAT_2]
+FITS[FORMAT_3] = FITS[FORMAT_4] = FITS[FORMAT_5] = FITS[FORMAT_2]
 
 
 def get_result_path(name, directory=FORMAT_1):
