@@ -23,6 +23,3 @@ MAXIMUM_DELIVERY_CHANGE_COUNT = 4_000_000  # in all delivery files of one commit
 MAXIMUM_DELIVERY_BYTES = 2**30  # the same
 MAXIMUM_UPLOAD_BYTES = 4 * 2**20  # of each segment in which a delivery file is uploaded
 DEFAULT_MAX_DELIVERY_RATIO = 1.5  # of a job that sets only `max_rate_change`
-# Of a model's history, unless it has a `keep_count`; see journal/models-and-runs.md.
-DEFAULT_KEEP_COUNT = 100
-DEFAULT_KEEP_BYTES = 48 * 2**20  # of the results' JSON

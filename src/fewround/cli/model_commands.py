@@ -58,7 +58,7 @@ _SETTINGS = {
         "--keep",
         _allow_none(parse_count),
         "N|none",
-        "the results that the store keeps (none, the default: up to 100 and 48 MiB)",
+        "the results that the store keeps (none, the default: all)",
     ),
 }
 _FIT_OPTIONS = {key: JOB_OPTIONS[key] for key in ("tolerance", "order")}

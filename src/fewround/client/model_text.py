@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from fewround import TYPE_CHECKING
 from fewround.client.text import escape_text, format_count, format_table, format_time
-from fewround.limits import DEFAULT_KEEP_BYTES, DEFAULT_KEEP_COUNT, DEFAULT_MAX_DELIVERY_RATIO
+from fewround.limits import DEFAULT_MAX_DELIVERY_RATIO
 
 if TYPE_CHECKING:
     from fewround.client.connection import Document
@@ -89,7 +89,7 @@ def _format_status(result: Document) -> str:
 
 def _format_retention(model: Document) -> str:
     if model["keep_count"] is None:
-        return f"up to {DEFAULT_KEEP_COUNT} results and {DEFAULT_KEEP_BYTES >> 20} MiB"
+        return "all results"
     return format_count(model["keep_count"], "result")
 
 

@@ -15,7 +15,6 @@ from fewround.client.submissions import (
     list_strings,
     omit_null_values,
 )
-from fewround.limits import DEFAULT_KEEP_COUNT
 
 if TYPE_CHECKING:
     from typing import Any
@@ -103,7 +102,7 @@ class ModelMethods(Connection):
 
         history, keep_count = self.list_model_results(name), self.get_model(name)["keep_count"]
         path, imported = f"{_format_model_path(name)}/results", []
-        for night in read_new_nights(directory, history, keep_count or DEFAULT_KEEP_COUNT):
+        for night in read_new_nights(directory, history, keep_count):
             night["allow_other_model"] = allow_other_model
             try:
                 imported.append(self._send_request("POST", path, night))

@@ -54,7 +54,7 @@ def has_job_result(path: Path, job_id: str) -> bool:
 
 
 def read_new_nights(
-    directory: str | os.PathLike[str], history: Sequence[_Document], keep_count: int
+    directory: str | os.PathLike[str], history: Sequence[_Document], keep_count: int | None
 ) -> Iterator[_Document]:
     """Yield the import of each night that follows the published ones in `history`, in order."""
     directory = Path(directory)
@@ -67,7 +67,7 @@ def read_new_nights(
         bound = split_night_name(latest["night"] or latest["delivery"])
         names = [name for name in names if split_night_name(name) > bound]
     has_recorded_result = any(f"{name}.json" in files for name in recorded)
-    for name in names[-keep_count:]:
+    for name in names[-keep_count:] if keep_count else names:
         is_published = f"{name}.json" in files
         is_known = name in known and (not is_published or known[name]["status"] == "published")
         if is_known or (has_recorded_result and name not in recorded):

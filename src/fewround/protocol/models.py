@@ -35,7 +35,8 @@ class ModelCreation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     design_from: FitReference | None = None
     max_rate_change: _RateChange | None = DEFAULT_MAX_RATE_CHANGE
     max_delivery_ratio: _DeliveryRatio | None = None  # as for a job
-    keep_count: _KeepCount | None = None  # of its results; the default also limits their bytes
+    # Of its results; None keeps all. If it is unset, a model that exists keeps its own.
+    keep_count: _KeepCount | UnsetType | None = UNSET
     replace: bool = False  # these settings update a model of this name and dataset
 
 

@@ -56,6 +56,7 @@ class RecordRepository:
     def __init__(self, store: FencedStore) -> None:
         self._store = store
         self._records: dict[str, dict[str, Any]] = {prefix: {} for prefix in MODULE_RECORD_TYPES}
+        self._groups: dict[tuple[str, str], dict[str, Any]] = {}  # see `get_record_group`
         self._failure_times: dict[str, float] = {}  # by dataset/cause
         self._reserve_write_count = 0  # consecutive ones of `_save_request_record`
         self._write_lock = asyncio.Lock()
@@ -65,11 +66,28 @@ class RecordRepository:
             self._store.read_records(FAILURE_PREFIX, float),
             *(self._store.read_records(*item) for item in MODULE_RECORD_TYPES.items()),
         )
-        self._records = dict(zip(MODULE_RECORD_TYPES, records, strict=True))
+        for prefix, loaded in zip(MODULE_RECORD_TYPES, records, strict=True):
+            for key, record in loaded.items():
+                self._cache_record(prefix, key, record)
+
+    def _cache_record(self, prefix: str, key: str, record: object) -> None:
+        self._records[prefix][key] = record
+        self._groups.setdefault((prefix, key.partition("/")[0]), {})[key] = record
+
+    def _uncache_records(self, prefix: str, key_prefix: str) -> None:
+        name = key_prefix.partition("/")[0]
+        for key in [
+            key for key in self.get_record_group(prefix, name) if key.startswith(key_prefix)
+        ]:
+            del self._records[prefix][key], self._groups[prefix, name][key]
 
     def get_records(self, prefix: str) -> Mapping[str, Any]:
         """Return the records of a prefix in `MODULE_RECORD_TYPES`, by the rest of their keys."""
         return self._records[prefix]
+
+    def get_record_group(self, prefix: str, name: str) -> Mapping[str, Any]:
+        """Return those of `get_records` whose keys begin with "`name`/", without a search."""
+        return self._groups.get((prefix, name), {})
 
     async def write_records(
         self,
@@ -87,15 +105,13 @@ class RecordRepository:
         assert self._write_lock.locked()
         compressed = {key: await compress_blob(content) for key, content in blobs.items()}
         await self._store.write(records, compressed, deleted_prefixes, use_reserve=use_reserve)
-        for prefix, cached in self._records.items():
-            deleted = tuple(
-                key[len(prefix) :] for key in deleted_prefixes if key.startswith(prefix)
-            )
-            for key in [key for key in cached if key.startswith(deleted)] if deleted else ():
-                del cached[key]
-            cached |= {
-                key[len(prefix) :]: records[key] for key in records if key.startswith(prefix)
-            }
+        for prefix in self._records:
+            for key in deleted_prefixes:
+                if key.startswith(prefix):
+                    self._uncache_records(prefix, key.removeprefix(prefix))
+            for key, record in records.items():
+                if key.startswith(prefix):
+                    self._cache_record(prefix, key.removeprefix(prefix), record)
 
     async def read_blob(self, key: str) -> bytes | None:
         """Return a blob of `write_records`, or None if there is none."""

@@ -1,6 +1,7 @@
 """The rules of a run, without a cluster."""
 
 import random
+from itertools import takewhile
 
 import pytest
 from msgspec.structs import replace
@@ -137,15 +138,11 @@ def test_expiry_keeps_the_latest_published_result_and_changes_no_hold():
         assert {"job0", "job6", "job7"} <= {result.job_id for result in kept}
         assert decisions.find_previous_result(kept) == decisions.find_previous_result(history)
         assert list_held_names(kept) == list_held_names(history)
-        assert len(kept) <= 4 + len(list_held_names(history))
+        later = takewhile(lambda result: result.status != "published", reversed(history))
+        later_held = [result.job_id for result in later if result.status == "held"]
+        assert set(later_held) <= {result.job_id for result in kept if result.status == "held"}
+        assert len(kept) <= 4 + len({*list_held_names(history), *(x[3:] for x in later_held)})
         assert decisions.expire_results(kept, 2, {"0"}) == ([], [])
-
-
-@pytest.mark.parametrize(("byte_count", "expected"), [(464_000, 100), (2**22, 12), (10**8, 1)])
-def test_default_history_is_bounded_in_count_and_in_bytes(byte_count, expected):
-    history = [create_result(number, byte_count=byte_count) for number in range(120)]
-    assert decisions.expire_results(history, None, ())[0] == history[:-expected]
-    assert decisions.expire_results(history, 110, ())[0] == history[:10]
 
 
 def test_backfill_stays_until_as_many_later_results_are_recorded():

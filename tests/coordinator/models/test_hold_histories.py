@@ -66,6 +66,9 @@ class History:
     def get_records(self, prefix):
         return {"a/": self.model} if prefix == MODEL_PREFIX else self.results
 
+    def get_record_group(self, prefix, name):
+        return self.results
+
     async def load_snapshot(self, name, snapshot_id):
         blocks = (
             (x, HeldBlock(x, x, 1, (), (), self.table)) for x in self.states[int(snapshot_id)]

@@ -245,9 +245,25 @@ def test_history_is_bounded_and_its_jobs_are_deleted_with_it(portfolio):
     portfolio.run_delivery("3", create_rows(3, rate=0), exit_code=3)
     for night in (4, 5):
         portfolio.run_delivery(str(night), create_rows(night), exit_code=3)
-    expected = {"2": "published", "3": "held", "4": "refused", "5": "held"}  # 4 keeps only its hold
+    expected = {"2": "published", "3": "held", "4": "held", "5": "held"}
     wait_until(lambda: portfolio.get_history() == expected)
-    wait_until(lambda: sum(job["model"] == name for job in list_jobs(portfolio)) == 3)
+    wait_until(lambda: sum(job["model"] == name for job in list_jobs(portfolio)) == 4)
+
+
+def test_model_keeps_all_results_by_default(portfolio):
+    name, content = portfolio.get_name("a"), portfolio.get_path("1").read_text()
+    for night in map(str, range(2, 104)):
+        body = {"delivery": night, "night": night, "content": content, "is_published": True}
+        portfolio.client._send_request("POST", f"/v1/models/{name}/results", body)
+    portfolio.client.update_model(name, max_rate_change=0.1)  # an update expires results
+    assert len(portfolio.get_history()) == 103
+
+
+def test_replacement_without_keep_count_leaves_it(portfolio):
+    name = portfolio.get_name("a")
+    portfolio.client.update_model(name, keep_count=1000)
+    model = portfolio.client.create_model(name, portfolio.dataset, FORMULA, replace=True)
+    assert model["keep_count"] == 1000
 
 
 def test_expired_result_is_not_published_again(portfolio):

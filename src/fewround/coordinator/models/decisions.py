@@ -1,7 +1,6 @@
 """What a run fits, publishes, holds and keeps. No I/O; docs/nights.md states these rules."""
 
 from collections.abc import Collection, Iterable, Sequence
-from itertools import accumulate
 from typing import Any, NamedTuple
 
 import msgspec
@@ -10,7 +9,6 @@ from msgspec.structs import asdict, replace
 
 from fewround.coordinator.models.holds import OpenHold, list_accepted_deliveries, list_open_holds
 from fewround.errors import abbreviate_names
-from fewround.limits import DEFAULT_KEEP_BYTES, DEFAULT_KEEP_COUNT
 from fewround.protocol.api import FitSubmission, JobStatus, RefitSubmission
 from fewround.protocol.deliveries import DeliveryRecord
 from fewround.protocol.limits import (
@@ -359,26 +357,27 @@ def accept_result(result: ModelResult, submitter: str | None) -> ModelResult:
 
 
 def expire_results(
-    history: Sequence[ModelResult], keep_count: int | None, needed_deliveries: Collection[str]
+    history: Sequence[ModelResult], keep_count: int, needed_deliveries: Collection[str]
 ) -> tuple[list[ModelResult], list[ModelResult]]:
     """Return the results beyond the latest `keep_count` of the sorted `history`, and the rewritten.
 
     The `keep_count` that were recorded last stay too, so that a backfill's result can be exported.
-    The latest published result, the first later hold and `needed_deliveries` never expire.
+    The latest published result, the later held ones and `needed_deliveries` never expire.
     Any other hold loses only its document.
     """
     orders = history, sorted(history, key=lambda result: result.recorded_at)
-    latest = {item.delivery for order in orders for item in _select_latest(order, keep_count)}
+    latest = {item.delivery for order in orders for item in order[-keep_count:]}
     published = find_previous_result(history)
     first_later_index = history.index(published) + 1 if published else 0
     holders = {hold.holder.delivery for hold in list_open_holds(history)}
-    first_held = next((x for x in history[first_later_index:] if x.delivery in holders), None)
+    later_held = {item.delivery for item in history[first_later_index:] if item.status == "held"}
     expired = {
         result.delivery: result
         for result in history
         if result.delivery not in latest
         and result is not published
-        and not (result.delivery in holders and (result is first_held or not result.job_id))
+        and result.delivery not in later_held
+        and not (result.delivery in holders and not result.job_id)
         and result.delivery not in needed_deliveries
     }
     accepted = {name for _, name in list_accepted_deliveries(expired.values())}
@@ -399,13 +398,6 @@ def expire_results(
         if kept != result:
             rewritten.append(kept)
     return list(expired.values()), rewritten
-
-
-def _select_latest(results: Sequence[ModelResult], keep_count: int | None) -> Sequence[ModelResult]:
-    if keep_count is None:
-        totals = accumulate(result.byte_count for result in results[::-1][:DEFAULT_KEEP_COUNT])
-        keep_count = max(sum(total <= DEFAULT_KEEP_BYTES for total in totals), 1)
-    return results[-keep_count:]
 
 
 def find_night_conflict(

@@ -53,16 +53,12 @@ def get_model(repository: Repository, name: str) -> ModelRecord:
 
 def list_results(repository: Repository, model: str) -> list[ModelResult]:
     """Return the model's history, from its earliest delivery to its latest."""
-    results = repository.get_records(MODEL_RESULT_PREFIX).values()
-    return sort_results(result for result in results if result.model == model)
+    return sort_results(repository.get_record_group(MODEL_RESULT_PREFIX, model).values())
 
 
 def index_results(repository: Repository) -> dict[str, list[ModelResult]]:
-    """Return the `list_results` of every model, from one pass over the results."""
-    results: dict[str, list[ModelResult]] = {model.name: [] for model in list_models(repository)}
-    for result in repository.get_records(MODEL_RESULT_PREFIX).values():
-        results[result.model].append(result)
-    return {name: sort_results(history) for name, history in results.items()}
+    """Return the `list_results` of every model."""
+    return {model.name: list_results(repository, model.name) for model in list_models(repository)}
 
 
 def find_result(repository: Repository, model: str, delivery: str) -> ModelResult | None:
@@ -80,9 +76,11 @@ async def load_result(repository: Repository, model: str, delivery: str) -> Mode
 
 def list_dataset_results(repository: Repository, dataset: str) -> list[ModelResult]:
     """Return the results of all of the dataset's models, in any order."""
-    names = {model.name for model in list_models(repository, dataset)}
-    results = repository.get_records(MODEL_RESULT_PREFIX).values()
-    return [result for result in results if result.model in names]
+    return [
+        result
+        for model in list_models(repository, dataset)
+        for result in repository.get_record_group(MODEL_RESULT_PREFIX, model.name).values()
+    ]
 
 
 def list_runs(repository: Repository, dataset: str | None = None) -> list[RunRecord]:
@@ -174,6 +172,7 @@ async def load_saved_fit(repository: Repository, result: ModelResult) -> SavedFi
 
 @serialize_write
 async def save_model(repository: Repository, model: ModelRecord) -> None:
+    catalog.get_dataset(repository, model.dataset)  # its deletion may have held the write lock
     # A full store must accept another `keep_count`, which can then free space.
     existing = find_model(repository, model.name)
     use_reserve = existing is not None and model.keep_count != existing.keep_count

@@ -65,6 +65,7 @@ class ModelRegistry:
         """Register a model. A repetition changes nothing, so the role "commit" may send it."""
         catalog.get_dataset(self._repository, creation.dataset)
         settings = {key: getattr(creation, key) for key in _SETTING_NAMES}
+        settings = {key: value for key, value in settings.items() if value is not UNSET}
         async with self.lock:
             if existing := records.find_model(self._repository, creation.name):
                 await self._replace_model(existing, creation, settings, submitter)
@@ -78,7 +79,7 @@ class ModelRegistry:
                 dataset=creation.dataset,
                 id=secrets.token_hex(8),
                 created_at=time.time(),
-                **await self._resolve_settings(settings, None),
+                **await self._resolve_settings({"keep_count": None} | settings, None),
             )
             with audit_write("model_created", submitter=submitter.name, model=model.name):
                 await records.save_model(self._repository, model)
@@ -215,7 +216,8 @@ class ModelRegistry:
     async def delete_expired_results(self, name: str) -> list[str]:
         """Delete the results beyond the model's `keep_count`, and return the ids of their jobs."""
         async with self.lock:
-            if (model := records.find_model(self._repository, name)) is None:
+            model = records.find_model(self._repository, name)
+            if model is None or model.keep_count is None:
                 return []
             runs = records.list_runs(self._repository, model.dataset)
             runs = [run for run in runs if name in run.request.models]
