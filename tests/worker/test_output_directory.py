@@ -3,6 +3,7 @@
 import itertools
 import os
 import shutil
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -44,25 +45,33 @@ def list_published_digits(tmp_path):
     return "".join(sorted(path.name[5] for path in tmp_path.glob("output/prices/*.parquet")))
 
 
+@contextmanager
+def inject_crash(monkeypatch, crash_index):
+    """Raise `CrashError` instead of each change of the disk from `crash_index` onwards."""
+    calls = itertools.count()
+
+    def wrap_call(function):
+        def call(*arguments, **options):
+            if next(calls) >= crash_index:
+                raise CrashError
+            return function(*arguments, **options)
+
+        return call
+
+    with monkeypatch.context() as patch:
+        for name in ("rename", "replace", "unlink", "rmdir", "mkdir"):
+            patch.setattr(os, name, wrap_call(getattr(os, name)))
+        yield
+
+
 def test_crash_leaves_one_whole_output_or_none(tmp_path, monkeypatch):
     for crash_index in itertools.count():
         root = tmp_path / str(crash_index)
         directory = OutputDirectory(str(root / "output"), str(root / "data"), "w0")
         assert run_steps(directory, stage_files(directory, "old", "12")) == ["done"] * 2
-        request, calls = stage_files(directory, "new", "345", overwrite=True), itertools.count()
-
-        def wrap_call(function, calls=calls, crash_index=crash_index):
-            def call(*arguments, **options):
-                if next(calls) >= crash_index:
-                    raise CrashError
-                return function(*arguments, **options)
-
-            return call
-
+        request = stage_files(directory, "new", "345", overwrite=True)
         try:
-            with monkeypatch.context() as patch:
-                for name in ("rename", "replace", "unlink", "rmdir", "mkdir"):
-                    patch.setattr(os, name, wrap_call(getattr(os, name)))
+            with inject_crash(monkeypatch, crash_index):
                 run_steps(directory, request)
             break
         except CrashError:
@@ -70,6 +79,35 @@ def test_crash_leaves_one_whole_output_or_none(tmp_path, monkeypatch):
         assert run_steps(directory, request) == ["done"] * 2
         assert list_published_digits(root) == "345" and not directory.list_staged_jobs()
     assert crash_index > 10
+
+
+def test_replaced_output_is_restored_after_a_crash_at_any_step(tmp_path, monkeypatch):
+    for crash_index in itertools.count():
+        root = tmp_path / str(crash_index)
+        directory = OutputDirectory(str(root / "output"), str(root / "data"), "w0")
+        run_steps(directory, stage_files(directory, "old", "12"))
+        first = stage_files(directory, "first", "3", overwrite=True)
+        second = stage_files(directory, "second", "4", overwrite=True)
+        second = replace(second, job_ids=("first", "second"))
+        removal = replace(second, step="remove", overwrite=False)
+        with suppress(CrashError), inject_crash(monkeypatch, crash_index):
+            assert run_steps(directory, first) == run_steps(directory, second) == ["done"] * 2
+            assert list_published_digits(root) == "4"
+            directory.answer_request(removal)
+            assert list_published_digits(root) == "12"
+            break
+        directory.answer_request(removal)
+        assert list_published_digits(root) == "12"
+    assert crash_index > 10
+
+
+def test_replaced_output_is_listed_until_its_successor_is_finished(directory):
+    run_steps(directory, stage_files(directory, "old", "1"))
+    run_steps(directory, request := stage_files(directory, "new", "2", overwrite=True))
+    paths = [(output.path, output.job_id) for output in directory.list_outputs()]
+    assert paths == [(".replaced/prices/new", "old"), ("prices", "new")]
+    directory.answer_request(replace(request, step="finish"))
+    assert [output.job_id for output in directory.list_outputs()] == ["new"]
 
 
 @pytest.mark.parametrize("damage", [Path.unlink, lambda path: path.write_text("ro")])

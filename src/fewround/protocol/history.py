@@ -7,12 +7,19 @@ from msgspec import Meta, Struct
 from fewround.protocol.api import ColumnName, KeyVersion, RequestId, WorkerCount
 from fewround.protocol.commit import Change
 from fewround.protocol.datasets import BlockId
-from fewround.protocol.deliveries import DeliveryName, RowIdentity, check_delivery_name
+from fewround.protocol.deliveries import (
+    RETAINED_DIRECTORY,
+    DeliveryName,
+    RowIdentity,
+    check_delivery_name,
+)
 from fewround.protocol.saved_fits import Identifier
 from fewround.protocol.schema import RowCount
 
 MAXIMUM_TAG_COUNT = 1_000  # of one dataset
 MAXIMUM_QUERIED_BLOCK_COUNT = 50_000
+# `block vacuum` hides files here before it deletes them. No delivery's name begins with a dot.
+VACUUM_DIRECTORY = f"{RETAINED_DIRECTORY}/.vacuum"
 
 BlockState = Literal["needed", "expired", "unknown"]
 

@@ -303,15 +303,18 @@ class OutputRequest(_Message, frozen=True):
 
     request_id: int
     store_revision: StoreRevision  # a worker ignores the request of an earlier leader
-    step: Literal["prepare", "publish", "remove"]
+    step: Literal["prepare", "publish", "remove", "finish"]
     name: DatasetName
     job_id: DatasetName  # likewise a path component
-    job_ids: tuple[str, ...]  # the jobs whose directory `name` it may replace or remove
+    job_ids: tuple[DatasetName, ...]  # the unfinished jobs whose directory `name` it may delete
     attempt_id: str = ""
     workers: list[str] = []  # all that have files
     files: list[OutputFile] = []  # those of this worker
     overwrite: bool = False  # it may replace the directory of any job
     is_required: bool = False  # the worker may have the directory, so it must have access to it
+    replaced_job_id: str = ""  # the job whose directory it may replace even without `overwrite`
+    dataset: str = ""
+    snapshot: str = ""
 
 
 class OutputReply(_Message, frozen=True):
@@ -319,6 +322,29 @@ class OutputReply(_Message, frozen=True):
     outcome: Literal["done", "lost", "exists", "failed"]
     message: str = ""  # the path of the directory if it is "done", and otherwise the cause
     has_output: bool = False  # a job has written that directory
+
+
+class DirectoryRequest(_Message, frozen=True):
+    """Asks what the worker has besides the files of declared datasets. `DirectoryReply` answers."""
+
+    request_id: int
+
+
+class HeldOutput(Struct, frozen=True, array_like=True):
+    """A directory with scored rows. The other fields are those of its manifest."""
+
+    path: str  # relative to `output_directory`
+    job_id: str
+    dataset: str
+    snapshot: str
+    is_copy: bool  # its manifest has another name, as for a user's copy
+
+
+class DirectoryReply(_Message, frozen=True):
+    request_id: int
+    datasets: tuple[DatasetName, ...]  # the directories in `data_directory`
+    vacuumed_datasets: tuple[DatasetName, ...]  # those in which a `block vacuum` has hidden files
+    outputs: tuple[HeldOutput, ...] | None  # None without a readable `output_directory`
 
 
 CoordinatorMessage = (
@@ -333,6 +359,7 @@ CoordinatorMessage = (
     | ShareUpdate
     | UploadGrant
     | OutputRequest
+    | DirectoryRequest
     | AttachmentChunk
 )
 WorkerMessage = (
@@ -348,6 +375,7 @@ WorkerMessage = (
     | ListingReply
     | ShareReport
     | OutputReply
+    | DirectoryReply
     | AttachmentRequest
 )
 

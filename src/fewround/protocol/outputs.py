@@ -30,6 +30,8 @@ class OutputManifest(Struct):
     workers: list[str]  # all that have files
     files: list[OutputFile]
     name: str | None = None  # of its directory; a user's copy has another
+    dataset: str = ""  # empty before release 0.7.0, as is `snapshot`
+    snapshot: str = ""
 
 
 class ScoringResult(Result, kw_only=True, tag="predict"):

@@ -5,7 +5,6 @@ from collections.abc import Callable, Mapping, Set
 
 from msgspec.structs import replace
 
-from fewround.errors import suggest_match
 from fewround.protocol.api import DatasetCreation
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.deliveries import DeliveryRecord
@@ -104,21 +103,47 @@ class DatasetRepository(JobRepository):
     async def add_members(self, name: str, workers: Set[str], *, is_new: bool = False) -> None:
         """With `is_new`, the added workers are also `new_members`."""
         dataset = self._datasets[name]
-        if not dataset.is_deleted and (added := workers - set(dataset.members)):
+        added = workers - {*dataset.members, *dataset.retired_members}
+        if added and not dataset.is_deleted:
             members = tuple(sorted({*dataset.members, *added}))
             new_members = tuple(sorted({*dataset.new_members, *(added if is_new else ())}))
             await self._save_dataset(replace(dataset, members=members, new_members=new_members))
 
     @serialize_write
+    async def add_holders(self, name: str, workers: Set[str]) -> None:
+        """Record that `workers` may have files of the dataset. No commit waits for them."""
+        dataset = self._datasets[name]
+        added = workers - dataset.list_holders() - set(dataset.retired_members)
+        if added and not dataset.is_deleted:
+            holders = tuple(sorted({*dataset.other_holders, *added}))
+            await self._save_dataset(replace(dataset, other_holders=holders))
+
+    @serialize_write
     async def retire_worker(self, name: str, worker: str) -> None:
         dataset = self._datasets[name]
-        if worker not in dataset.members:
-            raise KeyError(
-                f"Worker {worker!r} is not a member of dataset {name!r}."
-                + suggest_match(worker, dataset.members)
+        if worker not in dataset.list_holders():
+            raise KeyError(f"Worker {worker!r} is not a member of dataset {name!r}.")
+        dataset = replace(
+            dataset,
+            members=_omit_name(dataset.members, worker),
+            other_holders=_omit_name(dataset.other_holders, worker),
+            retired_members=tuple(sorted({*dataset.retired_members, worker})),
+        )
+        await self._save_dataset(dataset)
+
+    @serialize_write
+    async def undo_retirements(self, worker: str) -> list[str]:
+        """Return the datasets from which `worker` was retired. A scan may add it to them again."""
+        names = [name for name, item in self._datasets.items() if worker in item.retired_members]
+        for dataset in map(self._datasets.__getitem__, names):
+            dataset = replace(
+                dataset,
+                retired_members=_omit_name(dataset.retired_members, worker),
+                other_holders=tuple(sorted({*dataset.other_holders, worker})),
+                committed_members=_omit_name(dataset.committed_members or (), worker),
             )
-        members = tuple(member for member in dataset.members if member != worker)
-        await self._save_dataset(replace(dataset, members=members))
+            await self._save_dataset(dataset)
+        return names
 
     @serialize_write
     async def save_refusal(self, request_id: str, outcome: CommitOutcome) -> None:
@@ -177,6 +202,10 @@ async def read_datasets(store: FencedStore) -> DatasetIndex:
 def create_dataset_records(dataset: DatasetRecord) -> dict[str, object]:
     record = replace(dataset, snapshots={}, deliveries={}, deleted_snapshots={})
     return {DATASET_PREFIX + dataset.name: record}
+
+
+def _omit_name(names: tuple[str, ...], omitted_name: str) -> tuple[str, ...]:
+    return tuple(name for name in names if name != omitted_name)
 
 
 def _create_shared_settings(

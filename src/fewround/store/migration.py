@@ -19,6 +19,12 @@ def migrate_dataset(dataset: DatasetRecord, commits: Iterable[KeyedCommit]) -> D
         times = dataset.change_times  # format 1 has none
         members = tuple(name for name in dataset.members if not times or times.get(name, 0) > 0)
         dataset = replace(dataset, committed_members=members, change_times={})
+    # Before format 6, a retirement only removed the worker from `members`.
+    retired = set(dataset.committed_members or ()).difference(dataset.members)
+    if retired and not dataset.shared:
+        dataset = replace(
+            dataset, retired_members=tuple(sorted(retired.union(dataset.retired_members)))
+        )
     if dataset.table_versions:
         state = migrate_table_versions(dataset.table_versions, dataset.worker_local_paths)
         names = {worker: state.find_table([worker]) for worker in dataset.table_versions}

@@ -102,12 +102,12 @@ class OutputRecord(Struct, frozen=True):
 
     name: str
     job_id: str
-    job_ids: tuple[
-        str, ...
-    ]  # those whose directories may exist: this job, and any that it replaces
+    job_ids: tuple[str, ...]  # this job, and the unfinished ones whose directories it replaces
     workers: tuple[str, ...]  # those that may have such a directory
     is_published: bool = False
     dataset: str = ""  # the one that was scored
+    replaced: "OutputRecord | None" = None  # it is restored unless the job becomes complete
+    backup_workers: tuple[str, ...] = ()  # those that may keep a replaced directory
 
 
 class HeldBlock(Block, frozen=True, array_like=True, gc=False):
@@ -188,6 +188,9 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     require_deliveries: bool = False
     members: tuple[str, ...] = ()
     new_members: tuple[str, ...] = ()  # those that a scan has added since the last commit
+    retired_members: tuple[str, ...] = ()  # no scan or commit makes them members again
+    # Workers that have reported a file or were a plan's target while they were not members.
+    other_holders: tuple[str, ...] = ()
     table_state: TableState = TableState()
     shared: SharedLocation | None = None  # None if the files are on the workers' disks
     # The workers that have had files at a commit. They confirm that the store is current.
@@ -211,6 +214,10 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Fields of the formats before 5, which `migration` converts and clears.
     table_versions: dict[str, WorkerTableVersion] = {}
     change_times: dict[str, float] = {}
+
+    def list_holders(self) -> set[str]:
+        """Return the workers that may have files of the dataset, and are not retired."""
+        return {*self.members, *self.other_holders}
 
     def is_expired(self, snapshot_id: str) -> bool:
         sequence = self.snapshots[snapshot_id].sequence

@@ -139,7 +139,7 @@ class Repository(SnapshotRepository):
         previous, blocks = await self.load_blocks(current), pack_blocks(blocks)
         dataset = replace(
             current,
-            members=tuple(sorted(added.union(members))),
+            members=tuple(sorted(added.union(members).difference(current.retired_members))),
             new_members=tuple(sorted(added.difference(members))),
             committed_members=tuple(
                 sorted({*(current.committed_members or ()), *committed_members})

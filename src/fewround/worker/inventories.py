@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 import secrets
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 
 from fewround.blocks.scanning.scanner import Scanner
 from fewround.protocol.datasets import FileProblem, Inventory, TableFiles
+from fewround.protocol.history import VACUUM_DIRECTORY
 from fewround.protocol.messages import Scan, ScanReply
 
 # Checks are counted instead of seconds, so that a paused process does not report a stall.
@@ -65,6 +67,15 @@ class InventoryService:
         if scan.table_version is None:
             return reply
         return replace(reply, stated_version=await self._list_version_files(scan, state))
+
+    async def list_directories(self) -> tuple[tuple[str, ...], tuple[str, ...]]:
+        """Return the datasets' directories, and those with the hidden files of a vacuum."""
+
+        def list_names() -> tuple[tuple[str, ...], tuple[str, ...]]:
+            names, root = tuple(self._scanner.list_datasets()), self._scanner.data_directory
+            return names, tuple(x for x in names if os.path.lexists(root / x / VACUUM_DIRECTORY))
+
+        return await asyncio.to_thread(list_names)
 
     def get_inventory(self, dataset: str, version: str) -> Inventory | None:
         """Return None unless `version` is the latest."""

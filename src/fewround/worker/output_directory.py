@@ -4,6 +4,7 @@
     .staging/worker            the name of the worker that owns the directory
     .staging/JOB/part-*.tmp    the files of the job's tasks, also of those that do not count
     .staging/JOB/prepared/     the files that count, as they will be published
+    .replaced/NAME/JOB/        the complete output that JOB has replaced, until JOB has ended
 
 Each step is idempotent, and may be repeated after a crash. See journal/scoring-in-place.md.
 """
@@ -19,11 +20,12 @@ import msgspec
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.files import sync_directory, write_atomically
 from fewround.passes.scoring.part_writer import STAGED_SUFFIX
-from fewround.protocol.messages import OutputReply, OutputRequest
+from fewround.protocol.messages import HeldOutput, OutputReply, OutputRequest
 from fewround.protocol.outputs import OutputManifest
 
 MANIFEST_NAME = "_manifest.json"
-_STAGING_NAME, _OWNER_NAME, _PREPARED_NAME, _REPLACED_NAME = ".staging", "worker", "prepared", "old"
+_STAGING_NAME, _OWNER_NAME, _PREPARED_NAME, _DELETED_NAME = ".staging", "worker", "prepared", "old"
+_BACKUP_NAME = ".replaced"
 
 
 class OutputDirectory:
@@ -51,6 +53,15 @@ class OutputDirectory:
         for job_id in job_ids:
             shutil.rmtree(self._resolve_path() / _STAGING_NAME / job_id, ignore_errors=True)
 
+    def list_outputs(self) -> tuple[HeldOutput, ...] | None:
+        """Return the directories that have a manifest, or None if they are unknown."""
+        with suppress(RefusalError, OSError):
+            root = self._resolve_path()
+            if (root / _STAGING_NAME / _OWNER_NAME).exists():  # else it may be an unmounted volume
+                directories = sorted([*root.iterdir(), *root.glob(f"{_BACKUP_NAME}/*/*")])
+                return tuple(filter(None, (_describe_output(root, x) for x in directories)))
+        return None
+
     def answer_request(self, request: OutputRequest) -> OutputReply:
         if self._configured_path is None and not (request.files or request.is_required):
             return OutputReply(request.request_id, "done")
@@ -58,10 +69,14 @@ class OutputDirectory:
             target = self._resolve_path() / request.name
             present = _read_manifest(target)
             present = present if present and present.name in (None, request.name) else None
-            is_replaceable = present and (request.overwrite or present.job_id in request.job_ids)
+            is_unfinished = bool(present and present.job_id in request.job_ids)
+            is_replaceable = present and (
+                request.overwrite or is_unfinished or present.job_id == request.replaced_job_id
+            )
             if request.step == "remove":
-                if is_replaceable:
-                    self._replace_output(request, None)
+                self._restore_output(request, target, is_unfinished)
+            elif request.step == "finish":
+                self._delete_directory(target.parent / _BACKUP_NAME / request.name, request.job_id)
             elif os.path.lexists(target) and not is_replaceable:
                 source = f"the output of job {present.job_id}" if present else "no output of a job"
                 message = f"{target} exists on {self._worker}, and is {source}."
@@ -74,7 +89,7 @@ class OutputDirectory:
                 names = abbreviate_names(others)
                 message = f"{target} on {self._worker} has {names}, which no job wrote."
                 return OutputReply(request.request_id, "exists", message)
-            elif not self._run_step(request, target):
+            elif not self._run_step(request, target, is_unfinished):
                 return OutputReply(request.request_id, "lost", "its staged files are missing")
         except RefusalError as error:
             return OutputReply(request.request_id, "failed", str(error))
@@ -84,7 +99,7 @@ class OutputDirectory:
             )
         return OutputReply(request.request_id, "done", str(target), target.exists())
 
-    def _run_step(self, request: OutputRequest, target: Path) -> bool:
+    def _run_step(self, request: OutputRequest, target: Path, is_unfinished: bool) -> bool:
         """Return False if a file is lost."""
         staging = target.parent / _STAGING_NAME / request.job_id
         prepared = staging / _PREPARED_NAME
@@ -95,7 +110,13 @@ class OutputDirectory:
         elif request.files and not _is_complete(prepared, request):
             return False
         else:
-            self._replace_output(request, prepared if request.files else None)
+            if is_unfinished:
+                self._delete_directory(target, request.job_id)
+            elif target.exists():
+                self._save_backup(request, target)
+            if request.files:
+                prepared.rename(target)
+                sync_directory(target.parent)
         shutil.rmtree(staging, ignore_errors=True)
         return True
 
@@ -119,25 +140,44 @@ class OutputDirectory:
             request.workers,
             request.files,
             request.name,
+            request.dataset,
+            request.snapshot,
         )
         write_atomically(prepared / MANIFEST_NAME, msgspec.json.encode(manifest))
         for directory in (staging, *staging.parents[:2]):
             sync_directory(directory)
         return _is_complete(prepared, request)
 
-    def _replace_output(self, request: OutputRequest, prepared: Path | None) -> None:
-        """Rename the present output before its deletion, so that no crash leaves a part of it."""
-        target = self._resolve_path() / request.name
-        if not (target.exists() or prepared):
-            return
-        replaced = self.create_staging_directory(request.job_id) / _REPLACED_NAME
-        if target.exists():
-            shutil.rmtree(replaced, ignore_errors=True)
-            target.rename(replaced)
-        if prepared:
-            prepared.rename(target)
-        sync_directory(target.parent)
-        shutil.rmtree(replaced.parent, ignore_errors=True)
+    def _save_backup(self, request: OutputRequest, target: Path) -> None:
+        backup = target.parent / _BACKUP_NAME / request.name / request.job_id
+        self._delete_directory(backup, request.job_id)
+        backup.parent.mkdir(parents=True, exist_ok=True)
+        target.rename(backup)
+        for directory in backup.parents[:3]:
+            sync_directory(directory)
+
+    def _restore_output(self, request: OutputRequest, target: Path, is_unfinished: bool) -> None:
+        """Undo the publications of `request.job_ids`."""
+        if is_unfinished:
+            self._delete_directory(target, request.job_id)
+        backups = target.parent / _BACKUP_NAME / request.name
+        for backup in (backups / job_id for job_id in reversed(request.job_ids)):
+            if backup.exists() and not os.path.lexists(target):
+                backup.rename(target)
+                sync_directory(target.parent)
+        with suppress(OSError):  # it is absent or not empty
+            backups.rmdir()
+
+    def _delete_directory(self, directory: Path, job_id: str) -> None:
+        """Rename it before its deletion, so that no crash leaves a part of it."""
+        if directory.exists():
+            deleted = self.create_staging_directory(job_id) / _DELETED_NAME
+            shutil.rmtree(deleted, ignore_errors=True)
+            directory.rename(deleted)
+            sync_directory(directory.parent)
+            shutil.rmtree(deleted, ignore_errors=True)
+            with suppress(OSError):  # it has prepared files
+                deleted.parent.rmdir()
 
     def _resolve_path(self) -> Path:
         """Links are resolved on each use, since a volume may be mounted later."""
@@ -176,6 +216,17 @@ def _read_manifest(directory: Path) -> OutputManifest | None:
             return msgspec.json.decode(
                 (directory / MANIFEST_NAME).read_bytes(), type=OutputManifest
             )
+    return None
+
+
+def _describe_output(root: Path, directory: Path) -> HeldOutput | None:
+    with suppress(PermissionError):  # as of `lost+found`
+        if manifest := _read_manifest(directory):
+            path = directory.relative_to(root).as_posix()
+            path = path.encode(errors="surrogateescape").decode(errors="backslashreplace")
+            name = directory.name if directory.parent == root else directory.parent.name
+            is_copy = manifest.name not in (None, name)
+            return HeldOutput(path, manifest.job_id, manifest.dataset, manifest.snapshot, is_copy)
     return None
 
 

@@ -10,7 +10,7 @@ from typing import NoReturn
 from fewround.errors import RefusalError
 from fewround.passes.registry import inspect_request
 from fewround.passes.scoring.scores import ScoresRequest
-from fewround.protocol.messages import OutputReply, OutputRequest, Task
+from fewround.protocol.messages import HeldOutput, OutputReply, OutputRequest, Task
 from fewround.worker.output_directory import OutputDirectory
 
 _CHECK_SECONDS = 1.0
@@ -33,6 +33,9 @@ class OutputService:
 
     def submit_request(self, request: OutputRequest) -> asyncio.Future[OutputReply]:
         return asyncio.wrap_future(self._executor.submit(self._directory.answer_request, request))
+
+    def list_outputs(self) -> asyncio.Future[tuple[HeldOutput, ...] | None]:
+        return asyncio.wrap_future(self._executor.submit(self._directory.list_outputs))
 
     async def delete_ended_jobs(self) -> NoReturn:
         """It repeats, since a cancelled task may create a file after its job has ended."""

@@ -365,7 +365,8 @@ async def test_scan_of_a_job_saves_a_member_unless_it_was_just_retired(tmp_path)
         for name, path in (("retired", "a"), ("replica", "a"), ("new", "b")):
             connection = connect_worker(leader, name)
             if name == "retired":
-                leader.members.record_retirement("claims", name)
+                await leader.repository.add_members("claims", {name})
+                await leader.repository.retire_worker("claims", name)
             answer_scan(leader, connection, await connection.scans.get(), path)
         await wait_until(lambda: len(leader.repository.datasets["claims"].members) > 2)
         assert leader.repository.datasets["claims"].members == ("new", "replica", "worker")

@@ -151,6 +151,31 @@ def test_overwrite_waits_for_each_worker_with_the_earlier_output(cluster, fit):
     check_output(cluster, wait_for_result(cluster, job_id), fit, TABLE[:9])
 
 
+@pytest.mark.parametrize("ending", ["cancelled", "refused"])
+def test_unfinished_overwrite_restores_the_earlier_output(cluster, fit, ending):
+    name, timeout = f"restored-{ending}", 5 if ending == "refused" else 1800
+    first = cluster.client.predict(fit, output_dataset=name)
+    cluster.pause("w1")
+    job_id = submit_scoring(cluster, fit, name, overwrite=True, delay_timeout=timeout)
+    wait_until(lambda: has_prepared(cluster, "w0", job_id))
+    cluster.pause("w0")
+    cluster.resume("w1")
+    wait_until(lambda: find_paths(cluster, f"w1/.replaced/{name}/{job_id}"))
+    if ending == "cancelled":
+        cluster.client.cancel_job(job_id)
+    assert wait_for_result(cluster, job_id)["status"] == ending
+    cluster.kill(cluster.get_leader())
+    cluster.recover()
+    wait_for_cleanup(cluster, ".replaced/*")
+    check_output(cluster, first, fit, TABLE)
+    refusal = wait_for_result(cluster, submit_scoring(cluster, fit, name))
+    assert first["job_id"] in refusal["reason"]["message"]
+    check_output(
+        cluster, cluster.client.predict(fit, output_dataset=name, overwrite=True), fit, TABLE
+    )
+    wait_for_cleanup(cluster, ".replaced/*")
+
+
 def test_full_disk_moves_the_rows_or_fails_the_job(cluster, fit):
     def limit_file_size(name):
         process = psutil.Process(cluster.get_node(name).read_pid())

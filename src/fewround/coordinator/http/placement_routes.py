@@ -111,6 +111,8 @@ async def _drain_worker(request: web.Request, leader: Leader) -> web.Response:
 
 async def _undo_drain(request: web.Request, leader: Leader) -> web.Response:
     worker = await _save_draining(request, leader, is_draining=False)
+    with audit_write("retirement_undone", submitter=get_submitter(request).name, worker=worker):
+        await leader.repository.undo_retirements(worker)
     return create_json_response(DrainStatus(worker=worker, status="active"))
 
 
@@ -118,6 +120,8 @@ async def _save_draining(request: web.Request, leader: Leader, *, is_draining: b
     """Return the name of the request's worker."""
     worker, registry = request.match_info["worker"], leader.driver.core.registry
     known = leader.list_members() | registry.list_known_workers() | leader.workers.draining_workers
+    for dataset in leader.repository.datasets.values():
+        known |= dataset.list_holders().union(dataset.retired_members)
     if worker not in known:
         message = f"Worker {worker!r} is not a member of any dataset, and has not connected."
         raise ApiError("not_found", message + suggest_match(worker, known))
@@ -144,7 +148,6 @@ async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
             raise ApiError("conflict", f"{message} To retire it anyway, repeat the command.")
         if not query.allow_loss:
             _check_last_copies(await placement.find_last_copies(worker), worker, replicas)
-        leader.members.record_retirement(name, worker)
         fields = {"dataset": name, "worker": worker, "allow_loss": query.allow_loss}
         with audit_write("worker_retired", submitter=get_submitter(request).name, **fields):
             await leader.repository.retire_worker(name, worker)
@@ -175,8 +178,7 @@ async def _scan_placement(leader: Leader, name: str) -> _Placement:
         await leader.members.record_inventory(name, worker, inventory)
     catalog.get_dataset(leader.repository, name)  # it may have been deleted during the scan
     changes = await leader.replicas.compare_disks(leader.repository, name, inventories)
-    retired = {worker for worker in inventories if leader.members.is_retired(name, worker)}
-    leaving = leader.workers.draining_workers | retired
+    leaving = leader.workers.draining_workers.union(changes.replicas.dataset.retired_members)
     needed_ids: Set[str] = frozenset()
     if await asyncio.to_thread(any, iterate_earlier_keys(changes)):
         needed_ids = await leader.block_states.load_needed_ids(changes.replicas.dataset)

@@ -13,20 +13,6 @@ class MemberRecorder:
     def __init__(self, repository: Repository) -> None:
         self._repository = repository
         self._examined: dict[tuple[str, str], Inventory] = {}  # by dataset and worker
-        self._retired: dict[str, set[str]] = {}  # by worker, the datasets since it last connected
-
-    def record_connection(self, worker: str) -> None:
-        self._retired.pop(worker, None)
-
-    def record_retirement(self, name: str, worker: str) -> None:
-        """Ignore the worker's scans until it connects again, so that it can still be stopped."""
-        self._retired.setdefault(worker, set()).add(name)
-        self._examined.pop((name, worker), None)
-
-    def is_retired(self, name: str, worker: str) -> bool:
-        """Return whether `worker` has left dataset `name` since it last connected."""
-        is_member = worker in self._repository.datasets[name].members  # a commit may add it again
-        return name in self._retired.get(worker, ()) and not is_member
 
     def is_candidate(self, name: str, worker: str, inventory: Inventory) -> bool:
         """Return whether `record_inventory` may make `worker` a member of dataset `name`."""
@@ -36,12 +22,12 @@ class MemberRecorder:
             and not dataset.shared  # its members are those of the last commit
             and not inventory.is_share  # of a deleted dataset with this name
             and worker not in dataset.members
-            and name not in self._retired.get(worker, ())
+            and worker not in dataset.retired_members
             and self._examined.get((name, worker)) is not inventory
         )
 
     async def record_inventory(self, name: str, worker: str, inventory: Inventory) -> None:
-        """Add `worker` to the members, unless `inventory` has only tombstones."""
+        """Add `worker` to the members, or to the other holders if no commit can add its files."""
         if not self.is_candidate(name, worker, inventory):
             return
         repository = self._repository
@@ -51,8 +37,10 @@ class MemberRecorder:
         has_files = bool(inventory.temporary_paths) or await asyncio.to_thread(
             any, (key in blocks or key not in committed_ids for key in keys)
         )
-        if not has_files:
-            self._examined[name, worker] = inventory
-        elif self.is_candidate(name, worker, inventory):
-            with suppress(StoreFullError):  # a full store also rejects every commit
+        with suppress(StoreFullError):  # a full store also rejects every commit
+            if not has_files:
+                if inventory.files:
+                    await repository.add_holders(name, {worker})
+                self._examined[name, worker] = inventory
+            elif self.is_candidate(name, worker, inventory):
                 await repository.add_members(name, {worker}, is_new=True)

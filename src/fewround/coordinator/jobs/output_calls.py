@@ -1,35 +1,38 @@
-"""Sends a step of a publication to workers, until they reply or the leader stops waiting."""
+"""Sends a request about directories to workers, until they reply or the leader stops waiting."""
 
 import asyncio
 import secrets
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
 from fewround.coordinator.driver import Driver
-from fewround.protocol.messages import OutputReply, OutputRequest
+from fewround.protocol.messages import DirectoryReply, DirectoryRequest, OutputReply, OutputRequest
 
 _POLL_SECONDS = 0.05
 _RETRANSMISSION_SECONDS = 1.0
+
+_Reply = TypeVar("_Reply", OutputReply, DirectoryReply)
 
 
 class OutputCalls:
     def __init__(self, driver: Driver) -> None:
         self._driver = driver
-        self._calls: dict[int, tuple[dict[str, OutputReply], asyncio.Event]] = {}  # by request id
+        self._calls: dict[int, tuple[dict[str, Any], asyncio.Event]] = {}  # by request id
 
-    def record_reply(self, worker: str, reply: OutputReply) -> None:
+    def record_reply(self, worker: str, reply: OutputReply | DirectoryReply) -> None:
         if call := self._calls.get(reply.request_id):
             call[0][worker] = reply
             call[1].set()
 
     async def call_workers(
         self,
-        requests: Mapping[str, OutputRequest],
-        is_waiting: Callable[[Mapping[str, OutputReply], float], bool],
-    ) -> dict[str, OutputReply]:
+        requests: Mapping[str, OutputRequest | DirectoryRequest],
+        is_waiting: Callable[[Mapping[str, _Reply], float], bool],
+    ) -> dict[str, _Reply]:
         """Return the replies once `is_waiting` is false for them and for the elapsed seconds.
 
         A request that has failed is repeated until then.
@@ -42,7 +45,7 @@ class OutputCalls:
                 now = time.monotonic()
                 for worker, request in requests.items():
                     is_due = now - sent_times.get(worker, -1e9) > _RETRANSMISSION_SECONDS
-                    is_open = worker not in replies or replies[worker].outcome == "failed"
+                    is_open = getattr(replies.get(worker), "outcome", "failed") == "failed"
                     if is_due and is_open and self._driver.core.registry.get_liveness(worker):
                         self._driver.send_message(worker, replace(request, request_id=request_id))
                         sent_times[worker] = now

@@ -1,11 +1,12 @@
 """The leader's side of the commit of a scoring job's files. See journal/scoring-in-place.md."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Coroutine, Iterable, Mapping, Set
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 import structlog
@@ -19,7 +20,7 @@ from fewround.coordinator.jobs.output_calls import OutputCalls
 from fewround.errors import RefusalError, abbreviate_names, create_reason
 from fewround.passes.scoring.scores import Publication, PublicationRequest
 from fewround.protocol.api import FINAL_STATES, ScoringSubmission
-from fewround.protocol.messages import OutputReply, OutputRequest
+from fewround.protocol.messages import DirectoryReply, DirectoryRequest, OutputReply, OutputRequest
 from fewround.store.interface import ConflictError, StoreFullError
 from fewround.store.record_repository import serialize_write
 from fewround.store.records import OUTPUT_PREFIX, OutputRecord
@@ -29,6 +30,8 @@ _DELAY_SECONDS = 2.0  # after it, a job that waits for a worker shows as delayed
 _RESTART_SECONDS = 2.0  # the wait for a disconnected worker whose rows replicas could score
 _PREPARATION_SECONDS = 120.0  # the same for a connected one, whose disk may hang
 _REMOVAL_SECONDS = 1.0
+_LISTING_SECONDS = 10.0
+_POLL_SECONDS = 0.05
 
 logger = structlog.get_logger()
 
@@ -40,89 +43,157 @@ class Outputs:
         self._repository, self._registry = repository, driver.core.registry
         self._calls = OutputCalls(driver)
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by name
-        self._removed_names: set[str] = set()  # those for which `_remove_output` runs
+        self._cleaned_names: set[str] = set()  # those for which `_clean_output` runs
         self.record_reply = self._calls.record_reply
 
     def check_name(self, job_id: str, submission: ScoringSubmission) -> None:
         """Refuse a name that another job has, unless `submission` overwrites it."""
         record = self._get_record(submission.output_dataset)
-        is_taken = record and record.job_id != job_id and not self._is_abandoned(record)
-        if record and is_taken and not submission.overwrite:
-            problem = f"Job {record.job_id} has written the output {record.name!r}."
-            raise _refuse_name(record.name, problem, True)
+        if record and record.job_id != job_id and not submission.overwrite:
+            owner = record.replaced if self._is_abandoned(record) else record
+            if owner:
+                problem = f"Job {owner.job_id} has written the output {record.name!r}."
+                raise _refuse_name(record.name, problem, True)
+
+    async def list_directories(self) -> dict[str, DirectoryReply]:
+        """Return the reply of each worker that is not silent."""
+        workers = self._registry.list_workers(Liveness.READY, Liveness.LATE)
+
+        def is_waiting(replies: Mapping[str, DirectoryReply], seconds: float) -> bool:
+            awaited = self._registry.list_workers(Liveness.READY, Liveness.LATE)
+            pending = set(workers).intersection(awaited).difference(replies)
+            return bool(pending) and seconds < _LISTING_SECONDS
+
+        requests = dict.fromkeys(workers, DirectoryRequest(0))
+        return await self._calls.call_workers(requests, is_waiting)
 
     async def publish_files(
         self, job_id: str, job: ActiveJob, submission: ScoringSubmission, files: PublicationRequest
     ) -> Publication:
         """Return the directory of each worker, or none if the rows must be scored again."""
-        name, holders = submission.output_dataset, files.files.keys()
-        async with self._locks[name]:
-            self.check_name(job_id, submission)
-            earlier = self._get_record(name) or OutputRecord(name, job_id, (), ())
-            if earlier.job_id != job_id:
-                earlier = self._omit_retired_workers(earlier)
-            job_ids = tuple(dict.fromkeys([*earlier.job_ids, job_id]))
-            attempt_id = xxhash.xxh3_128_hexdigest(msgspec.json.encode(files))
-            template = self._create_request(name, job_id, job_ids)
-            template = replace(template, attempt_id=attempt_id, workers=list(holders))
-            requests = {
-                worker: replace(
-                    template,
-                    files=files.files.get(worker, []),
-                    overwrite=submission.overwrite,
-                    is_required=worker in earlier.workers,
-                )
-                for worker in {*holders, *earlier.workers, *self._registry.list_workers(*Liveness)}
-            }
-            wait = partial(self._run_step, job, submission)
-            replies = await wait(requests, set(earlier.workers))
-            if not _are_done(replies, [*holders, *earlier.workers], job_id):
-                return Publication()
-            workers = {*holders, *earlier.workers, *(x for x in replies if replies[x].has_output)}
-            record = OutputRecord(
-                name, job_id, job_ids, tuple(sorted(workers)), False, submission.dataset
-            )
-            await job.retry_while_full(partial(_save_job_record, self._repository, record))
-            requests = {x: replace(requests[x], step="publish", is_required=True) for x in workers}
-            if not _are_done(replies := await wait(requests, workers), workers, job_id):
-                return Publication()
-            record = replace(record, job_ids=(job_id,), workers=tuple(holders), is_published=True)
-            await job.retry_while_full(partial(_save_job_record, self._repository, record))
-            return Publication({worker: {replies[worker].message} for worker in holders})
+        name, start_time = submission.output_dataset, time.monotonic()
+        try:
+            while True:
+                async with self._locks[name]:
+                    self.check_name(job_id, submission)
+                    record = self._get_record(name)
+                    if not (record and record.job_id != job_id and self._is_completing(record)):
+                        job.commit_delay = None
+                        return await self._publish_files(job_id, job, submission, files)
+                message = f"Job {record.job_id} is still writing the output {name!r}."
+                if (seconds := time.monotonic() - start_time) > _DELAY_SECONDS:
+                    job.commit_delay = create_reason("output_exists", message, [name])
+                if seconds > _DELAY_SECONDS + submission.delay_timeout:
+                    raise RefusalError("output_exists", f"{message} Wait for it.", [name])
+                await asyncio.sleep(_POLL_SECONDS)
+        finally:
+            job.commit_delay = None
 
     def create_removals(self) -> list[Coroutine[Any, Any, None]]:
-        """Return a call for each output whose job has ended without a result, unless it has one."""
+        """Return a call for each output with a directory to delete or restore and no call yet."""
         records = self._repository.get_records(OUTPUT_PREFIX).values()
-        names = {
-            record.name for record in records if self._is_abandoned(record)
-        } - self._removed_names
-        self._removed_names |= names
-        return list(map(self._remove_output, names))
+        names = {x.name for x in records if self._needs_cleaning(x)} - self._cleaned_names
+        self._cleaned_names |= names
+        return list(map(self._clean_output, names))
 
-    async def _remove_output(self, name: str) -> None:
-        """Another job may take the name between two tries, and may be abandoned in turn."""
+    async def _publish_files(
+        self, job_id: str, job: ActiveJob, submission: ScoringSubmission, files: PublicationRequest
+    ) -> Publication:
+        holders = files.files.keys()
+        record = self._create_next_record(job_id, submission)
+        required = {*record.workers, *(record.replaced.workers if record.replaced else ())}
+        status = self._repository.jobs.get(job_id)
+        # A restored store does not know the jobs that have written the output since its backup.
+        is_restored = bool(status and self._repository.is_restored_since(status.submitted_at))
+        template = replace(
+            self._create_request(record, "prepare"),
+            attempt_id=xxhash.xxh3_128_hexdigest(msgspec.json.encode(files)),
+            workers=list(holders),
+            overwrite=submission.overwrite and not is_restored,
+            replaced_job_id=record.replaced.job_id if record.replaced else "",
+            dataset=submission.dataset,
+            snapshot=status.snapshot if status else "",
+        )
+        requests = {
+            x: replace(template, files=files.files.get(x, []), is_required=x in required)
+            for x in {*holders, *required, *self._registry.list_workers(*Liveness)}
+        }
+        wait = partial(self._run_step, job, submission)
+        if not _are_done(replies := await wait(requests, required), [*holders, *required], job_id):
+            return Publication()
+        owners = {worker for worker, reply in replies.items() if reply.has_output}
+        workers = {*holders, *required, *owners}
+        record = replace(
+            record,
+            workers=tuple(sorted(workers)),
+            backup_workers=tuple(sorted(owners.union(record.backup_workers))),
+        )
+        await job.retry_while_full(partial(_save_job_record, self._repository, record))
+        requests = {x: replace(requests[x], step="publish", is_required=True) for x in workers}
+        if not _are_done(replies := await wait(requests, workers), workers, job_id):
+            return Publication()
+        record = replace(record, workers=tuple(holders), is_published=True)
+        await job.retry_while_full(partial(_save_job_record, self._repository, record))
+        return Publication({worker: {replies[worker].message} for worker in holders})
+
+    def _create_next_record(self, job_id: str, submission: ScoringSubmission) -> OutputRecord:
+        """Return the job's record, whose `workers` are those of unfinished publications."""
+        record = OutputRecord(
+            submission.output_dataset, job_id, (job_id,), (), dataset=submission.dataset
+        )
+        if not (earlier := self._get_record(record.name)):
+            return record
+        if earlier.job_id != job_id:
+            earlier = self._omit_retired_workers(earlier)
+        record = replace(record, backup_workers=earlier.backup_workers)
+        if self._is_complete(earlier):
+            return replace(record, replaced=replace(earlier, replaced=None))
+        return replace(
+            record,
+            job_ids=tuple(dict.fromkeys([*earlier.job_ids, job_id])),
+            workers=earlier.workers,
+            replaced=earlier.replaced and self._omit_retired_workers(earlier.replaced),
+        )
+
+    async def _clean_output(self, name: str) -> None:
+        """Another job may take the name between two tries, and may end in turn."""
         while True:
             async with self._locks[name]:
-                if not ((record := self._get_record(name)) and self._is_abandoned(record)):
-                    self._removed_names.remove(name)
+                if (record := self._get_record(name)) and self._needs_cleaning(record):
+                    with suppress(StoreFullError):
+                        await self._clean_directories(record)
+                if not ((record := self._get_record(name)) and self._needs_cleaning(record)):
+                    self._cleaned_names.remove(name)
                     return
-                with suppress(StoreFullError):
-                    await self._remove_directories(record)
             await asyncio.sleep(_REMOVAL_SECONDS)
 
-    async def _remove_directories(self, record: OutputRecord) -> None:
-        if record.is_published:  # the deletion of its job would otherwise end the removal
-            await _save_record(self._repository, record := replace(record, is_published=False))
-        request = self._create_request(record.name, record.job_id, record.job_ids)
-        replies = await self._calls.call_workers(
-            dict.fromkeys(record.workers, replace(request, step="remove", is_required=True)),
-            lambda replies, seconds: (
-                len(replies) < len(record.workers) and seconds < _REMOVAL_SECONDS
-            ),
-        )
-        if done := {worker for worker, reply in replies.items() if reply.outcome == "done"}:
-            workers = tuple(worker for worker in record.workers if worker not in done)
-            await _save_record(self._repository, replace(record, workers=workers))
+    async def _clean_directories(self, saved: OutputRecord) -> None:
+        """Delete the output that a complete job has replaced, or undo any other job's steps."""
+        if self._is_complete(saved):
+            pending = await self._call_step(saved, "finish", saved.backup_workers)
+            record = replace(saved, job_ids=(saved.job_id,), replaced=None, backup_workers=pending)
+        else:
+            if saved.is_published:  # the deletion of its job would otherwise end the removal
+                workers = tuple(sorted({*saved.workers, *saved.backup_workers}))
+                saved = replace(saved, workers=workers, is_published=False)
+                await _save_record(self._repository, saved)
+            record = replace(saved, workers=await self._call_step(saved, "remove", saved.workers))
+            if record.replaced and not record.workers:
+                record = record.replaced
+        if record != saved:
+            await _save_record(self._repository, record)
+
+    async def _call_step(
+        self, record: OutputRecord, step: Literal["remove", "finish"], workers: tuple[str, ...]
+    ) -> tuple[str, ...]:
+        """Return those of `workers` that have not done `step`."""
+        request = replace(self._create_request(record, step), is_required=True)
+
+        def is_waiting(replies: _Replies, seconds: float) -> bool:
+            return len(replies) < len(workers) and seconds < _REMOVAL_SECONDS
+
+        replies = await self._calls.call_workers(dict.fromkeys(workers, request), is_waiting)
+        return tuple(x for x in workers if x not in replies or replies[x].outcome != "done")
 
     async def _run_step(
         self,
@@ -160,14 +231,19 @@ class Outputs:
             job.commit_delay = None
 
     def _omit_retired_workers(self, record: OutputRecord) -> OutputRecord:
-        """The members of a dataset in shared storage change without a user's statement."""
         dataset = self._repository.datasets.get(record.dataset)
-        if dataset is None or dataset.shared:
-            return record
-        return replace(record, workers=tuple(x for x in record.workers if x in dataset.members))
+        retired = dataset.retired_members if dataset else ()
+        return replace(
+            record,
+            workers=tuple(x for x in record.workers if x not in retired),
+            backup_workers=tuple(x for x in record.backup_workers if x not in retired),
+        )
 
-    def _create_request(self, name: str, job_id: str, job_ids: tuple[str, ...]) -> OutputRequest:
-        return OutputRequest(0, self._repository.store_revision, "prepare", name, job_id, job_ids)
+    def _create_request(
+        self, record: OutputRecord, step: Literal["prepare", "remove", "finish"]
+    ) -> OutputRequest:
+        revision = self._repository.store_revision
+        return OutputRequest(0, revision, step, record.name, record.job_id, record.job_ids)
 
     def _get_record(self, name: str) -> OutputRecord | None:
         return self._repository.get_records(OUTPUT_PREFIX).get(f"{name}/")
@@ -176,6 +252,18 @@ class Outputs:
         if job := self._repository.jobs.get(record.job_id):
             return job.status in FINAL_STATES - {"complete"}
         return not record.is_published
+
+    def _is_complete(self, record: OutputRecord) -> bool:
+        job = self._repository.jobs.get(record.job_id)
+        return job.status == "complete" if job else record.is_published
+
+    def _is_completing(self, record: OutputRecord) -> bool:
+        """Return whether the job has published its files, and may still end in any state."""
+        return record.is_published and not (self._is_complete(record) or self._is_abandoned(record))
+
+    def _needs_cleaning(self, record: OutputRecord) -> bool:
+        has_backups = bool(record.replaced or record.backup_workers)
+        return self._is_abandoned(record) or (has_backups and self._is_complete(record))
 
 
 @serialize_write
@@ -189,9 +277,10 @@ async def _save_job_record(repository: Repository, record: OutputRecord) -> None
 
 @serialize_write
 async def _save_record(repository: Repository, record: OutputRecord) -> None:
-    """A record without workers is deleted."""
+    """An unpublished record without workers is deleted."""
     key = f"{OUTPUT_PREFIX}{record.name}/"
-    await repository.write_records(*(({key: record}, []) if record.workers else ({}, [key])))
+    is_kept = record.workers or record.is_published
+    await repository.write_records(*(({key: record}, []) if is_kept else ({}, [key])))
 
 
 def _are_done(replies: _Replies, workers: Iterable[str], job_id: str) -> bool:

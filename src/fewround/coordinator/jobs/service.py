@@ -278,9 +278,10 @@ class JobService:
             held = await self.lineage.list_held_deliveries(status)
             result = replace(result, commit=job.commit, manifest=manifest, held_deliveries=held)
             schedule_preparation(self._repository, self._driver, status, job.execution)
-            return await job.retry_while_full(
+            await job.retry_while_full(
                 partial(self._results.save_result, status, job.execution, result)
             )
+            return self._remove_abandoned_outputs()
         except RefusalError as error:
             status = replace(status, status="refused", reason=error.reason)
         except (LeadershipLostError, StoreUnavailableError):

@@ -46,6 +46,7 @@ from fewround.protocol.messages import (
     AttachmentRequest,
     Contribution,
     CoordinatorMessage,
+    DirectoryReply,
     Heartbeat,
     LeaderState,
     LeaderStateRequest,
@@ -234,7 +235,7 @@ class Leader:
         elif isinstance(message, ListingReply | ShareReport):
             if is_admitted:
                 self.shared.handle_message(connection.name, message)
-        elif isinstance(message, OutputReply):
+        elif isinstance(message, OutputReply | DirectoryReply):
             self.jobs.outputs.record_reply(connection.name, message)
         elif isinstance(message, AttachmentRequest):
             connection.send_message(AttachmentChunk.from_request(message))
@@ -364,7 +365,6 @@ class Leader:
         if not self._has_later_revision:
             self._admitted[connection.name] = connection
             self.admission_count += 1
-            self.members.record_connection(connection.name)
             if self.workers.record_zone(connection.name, registration.zone) and self.is_serving:
                 self._create_task(self.workers.save_zones())
             # Workers get revisions only from a leader that serves.
