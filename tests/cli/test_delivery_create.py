@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from fewround import DeliveryWriter
 from fewround.blocks.scanning.scanner import scan_directory
 from fewround.cli.main import main
 from fewround.producer import listing
@@ -82,3 +83,54 @@ def test_bad_input_writes_no_delivery(prepare, words, exit_code, cause, capsys):
     prepare()
     assert main(["delivery", "create", *words, *COMMON]) == exit_code
     assert cause in capsys.readouterr().err and not Path("n2.jsonl").exists()
+
+
+@pytest.mark.parametrize(
+    ("temporary", "selection"),
+    [
+        ("_temporary/0/month=1/c.parquet", ["month=1"]),
+        ("month=1/.c.parquet.Xa81Zq", PATHS[:2]),
+        ("_started_17", ["month=1"]),
+        ("month=3.tmp/a.parquet", []),
+        ("month=1/c.tmp.parquet", ["month=1"]),
+    ],
+)
+def test_a_temporary_file_beside_or_above_the_paths_is_refused(capsys, temporary, selection):
+    Path("out", temporary).parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(pa.table({"claims": [9]}), Path("out", temporary))
+    assert main(["delivery", "create", "out", *selection, *COMMON]) == 3
+    assert "temporary file" in capsys.readouterr().err and not Path("n2.jsonl").exists()
+
+
+def test_a_path_confirms_its_temporary_name():
+    Path("out/month=2").rename("out/kind=body.part")
+    assert len(create_delivery("out", ".", "kind=body.part").additions) == 3
+
+
+@pytest.mark.parametrize("cause", ["crash", "open part"])
+def test_an_unfinished_writer_is_refused(capsys, monkeypatch, cause):
+    writers = [DeliveryWriter("out", "claims", "n", part_index=x, part_count=2) for x in range(2)]
+    writers[0].remove_files("month=1/*")
+    if cause == "crash":
+        writers[1].close()
+        with monkeypatch.context() as patch, pytest.raises(OSError):
+            patch.setattr(Path, "rename", lambda *_: Path("absent").unlink())
+            writers[0].close()
+    else:
+        writers[0].close()
+    assert main(["delivery", "create", "out", "--full", *COMMON]) == 3
+    assert "has not finished" in capsys.readouterr().err
+    writers[1].close()
+    DeliveryWriter("out", "claims", "next").close()
+    assert [item.path for item in create_delivery("out").additions] == PATHS[2:]
+
+
+def test_missing_ok_lets_the_globs_match_nothing():
+    delivery = create_delivery("out", "month=2", "--remove", "month=2/*", "--missing-ok")
+    assert delivery.optional_globs == delivery.remove_globs == ("month=2/*",)
+
+
+@pytest.mark.parametrize("output", ["_retained/n1/month=1/a.parquet", "_deliveries/n/0/lock"])
+def test_the_output_replaces_no_retained_file_or_plan(output):
+    Path("out", output).parent.mkdir(parents=True, exist_ok=True)
+    assert main(["delivery", "create", "out", *COMMON[:-1], f"out/{output}"]) == 2

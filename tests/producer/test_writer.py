@@ -146,6 +146,7 @@ def test_a_delivery_in_a_chain_states_its_glob(directory):
         writer.remove_files("month=0/*", missing_ok=True)
     delivery = read_delivery(writer.path)
     assert (delivery.removals, delivery.remove_globs) == ((), ("month=1/*", "month=0/*"))
+    assert delivery.optional_globs == ("month=0/*",)
     assert (directory / "_retained/n2/month=1/old.parquet").exists()
 
 
@@ -207,3 +208,125 @@ def test_full_list_retains_the_files_that_it_replaces(directory):
 def test_name_that_no_command_could_use_is_refused(directory, name):
     with pytest.raises(ValueError, match="name"):
         DeliveryWriter(directory, "claims", name)
+
+
+def link_month(directory, *names):
+    """Make `month=2` a link to a directory of an archive, and return that directory."""
+    (archived := directory.parent / "archive/month=2").mkdir(parents=True)
+    for index, name in enumerate(names):
+        pq.write_table(pa.table({"claims": [index]}), archived / name)
+    (directory / "month=2").symlink_to("../archive/month=2")
+    return archived
+
+
+def test_restatement_of_a_linked_directory_leaves_its_target(directory):
+    archived = link_month(directory, "a.parquet", "b.parquet")
+    with DeliveryWriter(directory, "claims", "n2", previous="n1") as writer:
+        writer.remove_files("month=2/*")
+        path = writer.write_table(TABLE, "month=2")
+    assert sorted(file.name for file in archived.iterdir()) == ["a.parquet", "b.parquet"]
+    assert list_blocks(directory).keys() == {"month=1/old.parquet", path}
+    assert (directory / "_retained/n2/month=2/a.parquet").readlink() == archived / "a.parquet"
+
+
+@pytest.mark.parametrize("change", ["removal", "addition"])
+def test_change_within_a_linked_directory_is_refused(directory, change):
+    link_month(directory, "a.parquet", "b.parquet")
+    blocks, writer = list_blocks(directory), DeliveryWriter(directory, "claims", "n2")
+    if change == "removal":
+        writer.remove_files("month=2/a.parquet")
+    else:
+        writer.write_table(TABLE, "month=2")
+    with pytest.raises(ValueError, match="symbolic link"):
+        writer.close()
+    assert list_blocks(directory) == blocks
+
+
+@pytest.mark.parametrize("is_closed_first", [False, True])
+def test_part_keeps_the_file_that_another_part_adds_in_place(directory, is_closed_first):
+    first, second = (
+        DeliveryWriter(directory, "claims", "n2", previous="n1", part_index=index, part_count=2)
+        for index in range(2)
+    )
+    pq.write_table(TABLE, directory / "month=1/new.parquet")
+    first.remove_files("month=1/*")
+    if is_closed_first:
+        first.close()
+    second.add_file("month=1/new.parquet")
+    second.remove_files("month=1/*")
+    first.close()
+    second.close()
+    assert list(list_blocks(directory)) == ["month=1/new.parquet"]
+
+
+def open_night(directory, night, **options):
+    writer = DeliveryWriter(directory, "claims", f"n{night}", previous=f"n{night - 1}")
+    writer.remove_files("month=1/*", **options)
+    return writer, writer.write_table(TABLE, "month=1")
+
+
+@pytest.mark.parametrize("order", [(2, 3), (3, 2), (3, 4, 2)])
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_directory_has_the_latest_night_in_any_order(directory, order, is_concurrent):
+    writers, paths = {}, {}
+    for night in order:
+        writers[night], paths[night] = open_night(directory, night)
+        if not is_concurrent:
+            writers[night].close()
+    for writer in writers.values():
+        writer.close()
+    assert list(list_blocks(directory)) == [paths[max(order)]]
+    assert len(list(directory.glob("_retained/*/month=1/*"))) == len(order)
+
+
+def test_retry_after_a_later_removal_by_id_is_refused(directory):
+    writer, path = open_night(directory, 3, by_id=True)
+    writer.close()
+    with pytest.raises(ValueError, match="'n3' was closed first"):
+        open_night(directory, 2)[0].close()
+    assert list(list_blocks(directory)) == [path]
+
+
+@pytest.mark.parametrize("by_id", [False, True])
+def test_removal_of_a_copy_leaves_its_block(directory, by_id):
+    (directory / "month=1/copy.parquet").write_bytes(
+        (directory / "month=1/old.parquet").read_bytes()
+    )
+    with DeliveryWriter(directory, "claims", "n2", previous="n1") as writer:
+        writer.remove_files("*/copy.parquet", by_id=by_id)
+    delivery = read_delivery(writer.path)
+    assert (delivery.removals, delivery.optional_globs) == ((), delivery.remove_globs)
+    assert list(list_blocks(directory)) == ["month=1/old.parquet"]
+
+
+@pytest.mark.parametrize("path", [f"broker={'x' * 260}/a.parquet", "new.parquet/a.parquet"])
+def test_plan_that_cannot_be_completed_changes_nothing(directory, path):
+    blocks, writer = list_blocks(directory), DeliveryWriter(directory, "claims", "n2")
+    writer.remove_files("*")
+    writer.add_file("new.parquet", source=directory / "month=1/old.parquet")
+    writer.add_file(path, source=directory.parent / "export.parquet")
+    with pytest.raises(OSError, match=r"bytes in a name|both a file and a directory"):
+        writer.close()
+    assert list_blocks(directory) == blocks
+    restate_month(directory)
+
+
+def test_crash_leaves_no_temporary_file_beside_the_output(directory):
+    if (process_id := os.fork()) == 0:
+        replace_file = os.replace
+        os.replace = lambda old, new: os._exit(9) if "_n2" in str(new) else replace_file(old, new)
+        try:
+            restate_month(directory, output=directory / "_n2.jsonl")
+        finally:
+            os._exit(1)
+    assert os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]) == 9
+    assert len(list_blocks(directory)) == 2
+
+
+def test_removal_of_another_programs_temporary_file_is_refused(directory):
+    (directory / "month=1").rename(directory / "month=1.tmp")
+    with pytest.raises(RefusalError, match="temporary file"):
+        DeliveryWriter(directory, "claims", "n2", full=True).close()
+    with DeliveryWriter(directory, "claims", "n2") as writer:
+        writer.remove_files("month=1.tmp/*")
+    assert list_blocks(directory) == {}

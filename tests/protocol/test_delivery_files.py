@@ -17,6 +17,7 @@ DELIVERY = Delivery(
     additions=(Addition(NEW_ID, "région=Île\u2028/part 7.parquet"),),
     removals=(OLD_ID,),
     remove_globs=("month=2025-01/*",),
+    optional_globs=("month=2025-01/*",),
     column_types={"zip": "text"},
     part_index=1,
     part_count=2,
@@ -60,8 +61,15 @@ def test_a_written_file_can_be_edited():
     assert (edited.removals, edited.remove_globs) == ((), ("month=2025-01/*", "x/*"))
 
 
-def test_a_hand_written_file_needs_no_end_line():
-    assert decode(f'{HEADER}\n{{"remove": "{OLD_ID}"}}').removals == (OLD_ID,)
+@pytest.mark.parametrize("ending", ["end line", "row count", "none"])
+def test_a_hand_written_file_needs_an_end_line_or_a_row_count(ending):
+    header = HEADER.replace("}", ', "row_count": 0}') if ending == "row count" else HEADER
+    content = f'{header}\n{{"remove": "{OLD_ID}"}}' + '\n{"end": true}' * (ending == "end line")
+    if ending == "none":
+        with pytest.raises(DeliveryFormatError, match=r"line 2: .* may be truncated"):
+            decode(content)
+    else:
+        assert decode(content).removals == (OLD_ID,)
 
 
 @pytest.mark.parametrize(

@@ -214,7 +214,8 @@ def test_next_delivery_reveals_an_old_image_that_no_node_can_detect(cluster, tmp
     cluster.client.confirm_store()
     header = {"format": 1, "dataset": "claims"}
     for name, previous in (("monday", {}), ("tuesday", {"previous": "monday"})):
-        (tmp_path / name).write_text(json.dumps(header | {"name": name} | previous))
+        line = json.dumps(header | {"name": name} | previous)
+        (tmp_path / name).write_text(f'{line}\n{{"end": true}}')
     cluster.client.commit_dataset("claims", delivery=tmp_path / "monday")
     cluster.kill("coordinator-1")
     shutil.rmtree(directory)

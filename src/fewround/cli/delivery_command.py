@@ -12,10 +12,9 @@ from fewround.cli.arguments import UsageError, parse_count, parse_row_count
 from fewround.cli.commit_arguments import add_statement_options, collect_assignments
 from fewround.cli.output import check_output_path, print_document
 from fewround.client.text import format_count
-from fewround.files import stream_atomically
+from fewround.producer.journal import check_delivery_path, check_journals, write_delivery_file
 from fewround.producer.listing import (
-    check_delivery_path,
-    find_files,
+    find_finished_files,
     hash_files,
     list_additions,
     resolve_path,
@@ -37,6 +36,9 @@ def add_delivery_create_arguments(parser: ArgumentParser) -> None:
         "--expect-rows", type=parse_row_count, metavar="N", help="the snapshot's total rows"
     )
     add_statement_options(parser)
+    parser.add_argument(
+        "--missing-ok", action="store_true", help="a glob of --remove may match no block"
+    )
     parser.add_argument(
         "--part-index", type=int, metavar="I", help="this machine's part, from 0 to N - 1"
     )
@@ -68,12 +70,15 @@ def run_delivery_create(arguments: Namespace) -> int:
     except ValueError as error:
         raise UsageError(str(error)) from None
     check_output_path(arguments.output)
-    files = hash_files(directory, find_files(directory, selection), may_start_processes=True)
+    check_journals(directory)
+    paths = find_finished_files(directory, selection)
+    check_journals(directory)  # a writer may have begun its renames during the listing
+    files = hash_files(directory, paths, may_start_processes=True)
     if not (files or _may_be_empty(header)):
         hint = "" if header.is_full_list else " For a delivery without files, pass --expect-rows."
         raise UsageError(f"found no Parquet file to deliver in {directory}.{hint}")
     delivery = replace(header, additions=list_additions(directory, files))
-    stream_atomically(arguments.output, lambda file: file.writelines(encode_delivery(delivery)))
+    write_delivery_file(directory, Path(arguments.output), encode_delivery(delivery))
     whole_ids = {file.block_id for file in files if not file.is_piece}
     row_count = sum(f.row_count for f in files if not (f.is_piece and f.block_id in whole_ids))
     summary = {
@@ -102,6 +107,7 @@ def _create_header(arguments: Namespace) -> Delivery:
             "row_count": arguments.expect_rows,
             "is_full_list": arguments.full,
             "remove_globs": arguments.remove,
+            "optional_globs": arguments.remove if arguments.missing_ok else (),
             "column_types": collect_assignments("--column-type", arguments.column_type),
             "part_index": arguments.part_index or 0,
             "part_count": arguments.part_count or 1,

@@ -23,6 +23,10 @@ _OPTIONAL_FIELDS = frozenset(
     {"column_types", "incremental", "previous", "table_versions", "tables", "remove_tables"}
 )
 _SHARED_PART_FIELDS = ("previous", "parent", "is_full_list", "part_count")
+_MERGED_PART_FIELDS = (
+    *("removals", "remove_globs", "optional_globs", "replaced_globs"),
+    *("allow_repeats", "reinstate"),
+)
 
 
 class BacklogError(Exception):
@@ -174,7 +178,6 @@ def _merge_parts(parts: list[Delivery]) -> Delivery:
         """Return the distinct entries of the parts, which may all state the same removals."""
         return tuple({entry: None for part in parts for entry in getattr(part, field)})
 
-    fields = ("removals", "remove_globs", "allow_repeats", "reinstate")
     return replace(
         first,
         row_count=next(iter(stated["row_count"]), None),
@@ -182,5 +185,5 @@ def _merge_parts(parts: list[Delivery]) -> Delivery:
         additions=tuple(chain.from_iterable(part.additions for part in parts)),
         part_index=0,
         part_count=1,
-        **{field: merge_field(field) for field in fields},
+        **{field: merge_field(field) for field in _MERGED_PART_FIELDS},
     )

@@ -10,6 +10,7 @@ from fewround.protocol.block_table import PackedBlocks
 from fewround.store.records import HeldBlock
 
 _WILDCARD = re.compile(r"[*?]|\[.*", re.DOTALL)
+_CURRENT_DIRECTORY = re.compile(r"\A([^/:]+:)?(?:\./)+")
 _MAXIMUM_SEARCH_COUNT = 512  # a search for more literals would be slower than one for their prefix
 _CACHED_PATTERN_COUNT = 16
 
@@ -21,6 +22,11 @@ def list_committed_names(block: HeldBlock) -> tuple[str, ...]:
 def match_globs(globs: Sequence[str], names: Iterable[str]) -> bool:
     """A name also matches itself, even if it has characters that are special in a glob."""
     return bool(globs) and any(map(_compile_globs(tuple(globs)), names))
+
+
+def normalize_name(name: str) -> str:
+    """Return a path or a glob without a leading "./", which may also follow `WORKER:`."""
+    return _CURRENT_DIRECTORY.sub(r"\1", name) if "./" in name else name
 
 
 def get_literal_prefix(glob: str) -> str:

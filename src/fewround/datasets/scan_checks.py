@@ -19,7 +19,7 @@ from fewround.protocol.file_table import find_file
 from fewround.store.records import HeldBlock
 
 # Names of unfinished files and directories that do not begin with "." or "_", so scans read them.
-_TEMPORARY_PATH = re.compile(
+TEMPORARY_PATH = re.compile(
     r"\.(te?mp|_COPYING_|inprogress|part|partial|filepart|crdownload|tmp\.parquet)(/|$)"
 )
 _HIDDEN_PARTITION = re.compile(r"(?:^|/)(_[^/=]*)=(?=[^/]*/)")
@@ -40,14 +40,14 @@ class PathFindings:
         if "=" in block.path and "_" in block.path:
             for name in set(_HIDDEN_PARTITION.findall(block.path)):
                 self._by_hidden_column[name].append(block)
-        if _TEMPORARY_PATH.search(block.path):
-            *_, match = _TEMPORARY_PATH.finditer(block.path)
+        if TEMPORARY_PATH.search(block.path):
+            *_, match = TEMPORARY_PATH.finditer(block.path)
             if not (match[2] and self._has_committed_file(block.path[: match.end()])):
                 self._temporary.append(describe_block(block))
 
     def check_temporary_files(self) -> list[Obstacle]:
         replicas = self._replicas
-        unreadable = (file for file in replicas.unreadable if _TEMPORARY_PATH.search(file.path))
+        unreadable = (file for file in replicas.unreadable if TEMPORARY_PATH.search(file.path))
         examples = [
             *self._temporary,
             *(describe_file(file.path, file.worker) for file in unreadable),

@@ -2,8 +2,10 @@
 
 import fcntl
 import os
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
+from itertools import islice
 from pathlib import Path
 from typing import IO
 
@@ -12,12 +14,18 @@ from msgspec import Struct
 
 from fewround.blocks.path_encoding import join_path
 from fewround.files import stream_atomically, sync_directory, write_atomically
+from fewround.producer.listing import is_hidden, raise_problems
+from fewround.producer.renames import check_renames, find_directory_link
 from fewround.protocol.deliveries import RETAINED_DIRECTORY, Delivery
 from fewround.protocol.delivery_files import encode_delivery
 
 JOURNAL_DIRECTORY = "_deliveries"
 _PENDING_NAME = "pending.json"
 _FINISHED_NAME = "finished.json"
+_DELIVERY_NAME = "delivery.jsonl"
+_ADDED_NAME = "added.jsonl"  # the paths of the files that a part has added in place
+# No delivery's name begins with a dot.
+_LOCK_NAME, _OUTPUT_NAME = ".lock", ".outputs"
 
 
 class Plan(Struct, frozen=True):
@@ -29,6 +37,9 @@ class Plan(Struct, frozen=True):
     globs: tuple[str, ...]  # of `remove_files`
     removed_files: dict[str, str]  # each path with its block id
     staged_files: dict[str, str]  # each path with the file's name in the staging directory
+    removed_links: tuple[str, ...] = ()  # to the directories whose files are all removed
+    # Of the additions that a later delivery removes, which was closed first. They are retained.
+    superseded_paths: tuple[str, ...] = ()
 
 
 class Journal:
@@ -38,13 +49,13 @@ class Journal:
     """
 
     def __init__(self, root: Path, name: str, part_index: int | str) -> None:
-        self._root = root
+        self._root, self._name = root, name
         self.retained_directory = join_path(root / RETAINED_DIRECTORY, name)
         self.directory = join_path(root / JOURNAL_DIRECTORY, name) / str(part_index)
         self._pending_path = self.directory / _PENDING_NAME
         self._finished_path = self.directory / _FINISHED_NAME
         self.staging_directory = self.directory / "staging"
-        self.delivery_path = self.directory / "delivery.jsonl"
+        self.delivery_path = self.directory / _DELIVERY_NAME
 
     def has_pending_plan(self) -> bool:
         return self._pending_path.exists()
@@ -59,39 +70,96 @@ class Journal:
 
     def list_other_plans(self) -> list[Plan]:
         """Return the saved plans of the delivery's other parts that share this directory."""
-        plans = []
-        for directory in set(self.directory.parent.glob("*/")) - {self.directory}:
-            for name in (_PENDING_NAME, _FINISHED_NAME):  # in the order of their rename
-                with suppress(FileNotFoundError):
-                    plans.append(msgspec.json.decode((directory / name).read_bytes(), type=Plan))
-        return plans
+        return _load_plans(set(self.directory.parent.glob("*/")) - {self.directory})
+
+    def list_later_plans(self) -> list[Plan]:
+        """Return the plans of the finished deliveries that follow this one through `previous`."""
+        successors: defaultdict[str | None, list[tuple[str, Path]]] = defaultdict(list)
+        for path in self.list_delivery_paths():
+            with suppress(FileNotFoundError), path.open("rb") as file:
+                header = msgspec.json.decode(file.readline())
+                successors[header.get("previous")].append((header["name"], path.parents[1]))
+        later = successors.pop(self._name, [])
+        for name, _ in later:
+            later += successors.pop(name, [])
+        return _load_plans(part for _, directory in later for part in directory.glob("*/"))
+
+    def list_added_paths(self) -> set[str]:
+        """Return the paths that any delivery of this directory has added."""
+        plans = _load_plans((self._root / JOURNAL_DIRECTORY).glob("*/*/"))
+        return {addition.path for plan in plans for addition in plan.delivery.additions}
+
+    def list_delivery_paths(self) -> set[Path]:
+        """Return the file of one finished part of each other delivery."""
+        directories = set((self._root / JOURNAL_DIRECTORY).glob("*/")) - {self.directory.parent}
+        return {
+            path for item in directories for path in islice(item.glob(f"*/{_DELIVERY_NAME}"), 1)
+        }
+
+    def reserve_file(self, path: str) -> None:
+        """Keep the other parts from removing `path`, and undo a removal that came first."""
+        with self.exclude_other_writers():
+            with (self.directory / _ADDED_NAME).open("ab") as file:
+                file.write(msgspec.json.encode(path) + b"\n")
+            target, retained = join_path(self._root, path), join_path(self.retained_directory, path)
+            if not os.path.lexists(target) and os.path.lexists(retained):
+                self._rename_files({retained: target})
+
+    def list_reserved_paths(self) -> set[str]:
+        """Return the paths that the other parts have passed to `reserve_file`."""
+        files = set(self.directory.parent.glob(f"*/{_ADDED_NAME}")) - {self.directory / _ADDED_NAME}
+        lines = (line for file in files for line in file.read_bytes().split(b"\n")[:-1])
+        return set(map(msgspec.json.decode, lines))
+
+    def clear_reservations(self) -> None:
+        (self.directory / _ADDED_NAME).write_bytes(b"")
 
     @contextmanager
-    def exclude_other_parts(self) -> Iterator[None]:
-        """Wait until no other part of the delivery is making or executing its plan."""
-        with (self.directory.parent / "lock").open("ab") as file:
+    def exclude_other_writers(self) -> Iterator[None]:
+        """Wait until no other writer of the directory is making or executing its plan."""
+        with (self._root / JOURNAL_DIRECTORY / _LOCK_NAME).open("ab") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             yield
 
     def execute_plan(self, plan: Plan) -> None:
-        """Save `plan`, whose staged files are synced already, and make its renames."""
+        """Save `plan`, whose staged files are synced already, and make its renames.
+
+        A plan that could never be completed is not saved, because every later writer repeats it.
+        """
+        removals, additions = self._list_renames(plan)
+        links = {join_path(self._root, path) for path in plan.removed_links}
+        sources = [join_path(self._root, path) for path in removals]
+        check_renames(self._root, sources, [*removals.values(), *additions.values()], links)
         self._sync_directories([self.staging_directory])
         write_atomically(self._pending_path, msgspec.json.encode(plan))
         self._apply_plan(plan)
 
+    def _list_renames(self, plan: Plan) -> tuple[dict[str, Path], dict[Path, Path]]:
+        """Return the target of each path that is left to retain, and that of each staged file."""
+        superseded = set(plan.superseded_paths)
+        paths = (*plan.removed_files, *superseded.difference(plan.staged_files))
+        removals = {path: join_path(self.retained_directory, path) for path in paths}
+        return {path: new for path, new in removals.items() if not os.path.lexists(new)}, {
+            self.staging_directory / name: join_path(
+                self.retained_directory if path in superseded else self._root, path
+            )
+            for path, name in plan.staged_files.items()
+        }
+
     def _apply_plan(self, plan: Plan) -> None:
         """Make the renames that are left. A staged file may take the path of a removed one."""
-        removals = {
-            join_path(self._root, path): join_path(self.retained_directory, path)
-            for path in plan.removed_files
-        }
-        self._rename_files({old: new for old, new in removals.items() if not os.path.lexists(new)})
-        self._rename_files(
-            {
-                self.staging_directory / name: join_path(self._root, path)
-                for path, name in plan.staged_files.items()
-            }
-        )
+        removals, additions = self._list_renames(plan)
+        linked = [path for path in removals if find_directory_link(self._root, path)]
+        for path in linked:  # the file stays in the link's target, which may have other owners
+            removals[path].parent.mkdir(parents=True, exist_ok=True)
+            removals[path].symlink_to(join_path(self._root, path).resolve())
+        self._sync_directories(removals.pop(path).parent for path in linked)
+        links = [join_path(self._root, path) for path in plan.removed_links]
+        for link in filter(Path.is_symlink, links):
+            link.unlink()
+        self._sync_directories(link.parent for link in links)
+        self._rename_files({join_path(self._root, path): new for path, new in removals.items()})
+        self._rename_files(additions)
         labels = {block_id: path for path, block_id in plan.removed_files.items()}
         lines = encode_delivery(plan.delivery, labels)
         stream_atomically(self.delivery_path, lambda file: file.writelines(lines))
@@ -137,3 +205,55 @@ def recover_journals(root: Path) -> None:
         if lock := acquire_lock(journal.directory):
             with lock:
                 journal.recover_plan()
+
+
+def check_journals(root: Path) -> None:
+    """Raise `RefusalError` if a writer has changed the files of `root`, and has not finished."""
+    parts = set((root / JOURNAL_DIRECTORY).glob("[!.]*/*/"))
+    finished = {part for part in parts if (part / _FINISHED_NAME).exists()}
+    begun = {part.parent for part in finished}
+    message = "Its `DeliveryWriter` has not finished. Let it finish, or run that producer again."
+    problems = {
+        str(part.relative_to(root)): message
+        for part in parts - finished
+        if part.parent in begun or (part / _PENDING_NAME).exists()
+    }
+    raise_problems(root, problems)
+
+
+def check_delivery_path(root: Path, output: Path) -> None:
+    """Raise `ValueError` if the delivery file `output` would be, or replace, another file."""
+    if not output.resolve().is_relative_to(root.resolve()):
+        return
+    names = output.resolve().relative_to(root.resolve()).parts
+    if not any(map(is_hidden, names)):
+        raise ValueError(
+            f"the output {output} would count as a data file of {root}. Write it elsewhere, "
+            "or begin its name with '_'."
+        )
+    if names[0] == RETAINED_DIRECTORY or (names[0] == JOURNAL_DIRECTORY and len(names) > 3):
+        raise ValueError(
+            f"the output {output} is among the retained files or the plans of {root}. Write it "
+            "elsewhere."
+        )
+
+
+def write_delivery_file(root: Path, output: Path, lines: Iterable[bytes]) -> None:
+    """Replace `output`. A crash leaves no temporary file where a listing of `root` finds it."""
+    target = staged = output.resolve()
+    if target.is_relative_to(root.resolve()):
+        staged = root / JOURNAL_DIRECTORY / _OUTPUT_NAME / os.urandom(8).hex()
+        staged.parent.mkdir(parents=True, exist_ok=True)
+    stream_atomically(staged, lambda file: file.writelines(lines))
+    if staged != target:
+        staged.replace(target)
+        sync_directory(target.parent)
+
+
+def _load_plans(directories: Iterable[Path]) -> list[Plan]:
+    plans = []
+    for directory in directories:
+        for name in (_PENDING_NAME, _FINISHED_NAME):  # in the order of their rename
+            with suppress(FileNotFoundError):
+                plans.append(msgspec.json.decode((directory / name).read_bytes(), type=Plan))
+    return plans

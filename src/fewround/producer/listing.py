@@ -2,17 +2,21 @@
 
 import multiprocessing
 import os
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
 from fewround.blocks.checksums import FileChangedError
-from fewround.blocks.partitions import parse_partitions
+from fewround.blocks.partitions import list_staged_columns, parse_partitions
 from fewround.blocks.path_encoding import decode_path, join_path
 from fewround.blocks.records import inspect_file
-from fewround.blocks.scanning.directories import describe_read_error, list_files
+from fewround.blocks.scanning.directories import describe_read_error, is_temporary_name, list_files
+from fewround.blocks.scanning.job_markers import classify_job_files
+from fewround.datasets.scan_checks import TEMPORARY_PATH
 from fewround.errors import RefusalError
 from fewround.protocol.deliveries import RETAINED_DIRECTORY, Addition
 from fewround.resources import count_usable_cores
@@ -51,6 +55,65 @@ def find_files(directory: Path, paths: Iterable[str] = ()) -> list[str]:
     return sorted(path for path in found if not is_retained(path))
 
 
+def find_finished_files(directory: Path, paths: Sequence[str]) -> list[str]:
+    """Return `find_files`, or raise `RefusalError` for any temporary file that a scan would find.
+
+    A writer keeps those beside or above its output. Naming a directory in `paths` confirms it.
+    """
+    found = find_files(directory, paths)
+    check_visible_names(directory, found, [f"{path}/" for path in paths if path])
+    selected = {item for path in paths for item in (Path(path), *Path(path).parents)}
+    problems = {}
+    for parent in {path.parent for path in selected if path.name}:
+        location = join_path(directory, str(parent))
+        names = [decode_path(entry.name) for entry in location.iterdir()]
+        unfinished = classify_job_files(location, names, "").unfinished
+        unfinished.update(name for name in names if is_hidden(name) and is_temporary_name(name))
+        for name in unfinished:
+            if parent / name not in selected and not list_staged_columns(f"{name}/"):
+                problems[str(parent / name)] = _UNFINISHED
+    raise_problems(directory, problems)
+    return found
+
+
+def check_visible_names(directory: Path, paths: Iterable[str], prefixes: Sequence[str]) -> None:
+    """Raise `RefusalError` for a name such as `month=2.tmp`, unless one of `prefixes` has it."""
+
+    def is_temporary(path: str) -> bool:
+        lengths = (len(prefix) for prefix in prefixes if f"{path}/".startswith(prefix))
+        return bool(TEMPORARY_PATH.search(path, max(lengths, default=0)))
+
+    message = f"{_UNFINISHED} If it is data, name its directory or its path explicitly."
+    temporary = filter(is_temporary, filter(TEMPORARY_PATH.search, paths))
+    raise_problems(directory, dict.fromkeys(temporary, message))
+
+
+def find_copied_ids(
+    directory: Path, removed: Iterable[HashedFile], kept_paths: Iterable[str]
+) -> set[str]:
+    """Return the ids of `removed` that a whole file of `kept_paths` has too.
+
+    Only a file with the partition values of a removed one and, for a whole one, its size is read.
+    """
+    sizes: defaultdict[object, set[int | None]] = defaultdict(set)  # by partition values
+    block_ids = set()
+    for file in removed:
+        if file.row_count:
+            block_ids.add(file.block_id)
+            size = None if file.is_piece else join_path(directory, file.path).stat().st_size
+            sizes[parse_partitions(file.path)].add(size)
+
+    def may_be_copy(path: str) -> bool:
+        with suppress(OSError, ValueError):  # it has left, or is no block
+            if known := sizes.get(parse_partitions(path)):
+                return None in known or join_path(directory, path).stat().st_size in known
+        return False
+
+    candidates = list(filter(may_be_copy, kept_paths)) if block_ids else []
+    files = inspect_files(directory, candidates, may_start_processes=False).values()
+    return block_ids & {x.block_id for x in files if isinstance(x, HashedFile) and not x.is_piece}
+
+
 def is_retained(path: str) -> bool:
     return path.partition("/")[0] == RETAINED_DIRECTORY
 
@@ -70,16 +133,6 @@ def resolve_path(directory: Path, path: str | os.PathLike[str]) -> str:
             f"{os.fspath(path)} has a name that begins with '.' or '_', so workers skip it"
         )
     return "/".join(parts)
-
-
-def check_delivery_path(directory: Path, output: Path) -> None:
-    """Raise `ValueError` if workers would take the delivery file `output` for a data file."""
-    root, file = directory.resolve(), output.resolve()
-    if file.is_relative_to(root) and not any(map(is_hidden, file.relative_to(root).parts)):
-        raise ValueError(
-            f"the output {output} would count as a data file of {directory}. Write it elsewhere, "
-            "or begin its name with '_'."
-        )
 
 
 def is_hidden(name: str) -> bool:

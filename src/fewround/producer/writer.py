@@ -6,7 +6,7 @@ import os
 import shutil
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
-from typing import Any, BinaryIO, Self
+from typing import Any, BinaryIO, NamedTuple, Self
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -14,24 +14,47 @@ from msgspec.structs import replace
 
 from fewround.blocks.path_encoding import join_path
 from fewround.client.submissions import list_strings
-from fewround.datasets.globs import match_globs
-from fewround.files import write_atomically
-from fewround.producer.journal import Journal, Plan, acquire_lock, recover_journals
+from fewround.datasets.globs import get_literal_prefix, match_globs, normalize_name
+from fewround.datasets.scan_checks import TEMPORARY_PATH
+from fewround.producer.journal import (
+    Journal,
+    Plan,
+    acquire_lock,
+    check_delivery_path,
+    recover_journals,
+    write_delivery_file,
+)
 from fewround.producer.listing import (
     HashedFile,
-    check_delivery_path,
+    check_visible_names,
+    find_copied_ids,
     find_files,
     hash_file_as,
     hash_files,
     list_additions,
     resolve_path,
 )
-from fewround.properties import cached_property
+from fewround.producer.renames import list_removed_links
+from fewround.protocol.deliveries import Delivery
 from fewround.protocol.delivery_files import create_header
 
 FILE_ID_KEY = "fewround.file_id"
 
 PathArgument = str | os.PathLike[str]
+
+
+class _Removal(NamedTuple):
+    glob: str
+    missing_ok: bool
+    by_id: bool
+
+
+class _Listing(NamedTuple):
+    """The directory, as it was after the deliveries of `delivery_paths`."""
+
+    delivery_paths: set[Path]
+    paths: list[str]
+    later_plans: list[Plan]
 
 
 class DeliveryWriter:
@@ -87,17 +110,19 @@ class DeliveryWriter:
         if (lock := acquire_lock(self._journal.directory)) is None:
             raise BlockingIOError(f"Another writer of delivery {name!r} is open in {directory}.")
         self._lock = lock
-        self._finished_plan = self._journal.recover_plan()
-        recover_journals(self._directory)
+        with self._journal.exclude_other_writers():
+            self._finished_plan = self._journal.recover_plan()
+            recover_journals(self._directory)
         self._clear_staging_directory()
         # With the same token, a repetition writes the same bytes, which `close` can compare.
         self._token = self._finished_plan.token if self._finished_plan else os.urandom(12).hex()
         self._file_numbers = itertools.count()
         self._added_files: dict[str, HashedFile] = {}
         self._staged_files: dict[str, str] = {}
-        self._matched_paths: set[str] = set()
-        self._globs: list[str] = []
-        self._stated_globs = list(self._header.remove_globs)
+        self._removals: list[_Removal] = []
+        self._listing: _Listing | None = None
+        if part_count > 1 and not self._finished_plan:
+            self._journal.clear_reservations()
 
     def __enter__(self) -> Self:
         return self
@@ -143,6 +168,8 @@ class DeliveryWriter:
         if relative_path in self._added_files:
             raise ValueError(f"{relative_path} is in the delivery already.")
         if source is None:
+            if self._header.part_count > 1 and not self._finished_plan:
+                self._journal.reserve_file(relative_path)
             self._added_files[relative_path] = hash_files(self._directory, [relative_path])[0]
         else:
             with Path(source).open("rb") as original:
@@ -161,14 +188,12 @@ class DeliveryWriter:
         Raise `FileNotFoundError` if no file matches, unless `missing_ok` is set.
         """
         self._check_open()
-        candidates = self._earlier_paths
-        paths = [p for p in candidates if match_globs([glob], [p]) and not self._is_kept(p)]
+        glob = normalize_name(glob)
+        paths = [path for path in self._list_earlier_paths() if match_globs([glob], [path])]
         if not (paths or missing_ok):
             raise FileNotFoundError(f"No earlier file in {self._directory} matches {glob!r}.")
-        self._globs.append(glob)
-        self._matched_paths.update(paths)
-        if not by_id and (self._header.previous or self._header.parent):
-            self._stated_globs.append(glob)
+        by_id = by_id or not (self._header.previous or self._header.parent)
+        self._removals.append(_Removal(glob, missing_ok, by_id))
         return paths
 
     def close(self) -> Path:
@@ -179,28 +204,40 @@ class DeliveryWriter:
             return self._output or self.path
         try:
             if self._finished_plan is None:
-                with self._journal.exclude_other_parts():
+                with self._journal.exclude_other_writers():
+                    recover_journals(self._directory)
                     plan = self._create_plan()
                     self._journal.execute_plan(plan)
                 self._finished_plan = plan
-            elif self._added_files or self._globs:
+            elif self._added_files or self._removals:
                 self._check_repetition(self._finished_plan)
             else:
                 self._check_header(self._finished_plan)
             if self._output:
-                write_atomically(self._output, self.path.read_bytes())
+                write_delivery_file(self._directory, self._output, [self.path.read_bytes()])
         finally:
             self._release_journal()
         return self._output or self.path
 
-    @cached_property
-    def _earlier_paths(self) -> list[str]:
-        """The files that preceded the delivery, whatever its other parts have done since."""
-        plan = self._finished_plan
-        paths = set(plan.removed_files if plan else find_files(self._directory))
-        others = self._journal.list_other_plans()
-        paths -= {addition.path for other in others for addition in other.delivery.additions}
-        return sorted(paths.union(*(other.removed_files for other in others)))
+    def _list_directory(self) -> _Listing:
+        if self._listing is None:
+            journal, plan = self._journal, self._finished_plan
+            self._listing = _Listing(
+                journal.list_delivery_paths(),
+                list(plan.removed_files) if plan else find_files(self._directory),
+                journal.list_later_plans(),
+            )
+        return self._listing
+
+    def _list_earlier_paths(self) -> list[str]:
+        """Return the files that preceded the delivery, whatever other writers have done since."""
+        listing = self._list_directory()
+        paths = set(listing.paths)
+        for other in (*reversed(listing.later_plans), *self._journal.list_other_plans()):
+            paths.difference_update(addition.path for addition in other.delivery.additions)
+            paths.update(other.removed_files)
+        paths -= self._journal.list_reserved_paths()
+        return sorted(path for path in paths if not self._is_kept(path))
 
     def _is_kept(self, path: str) -> bool:
         """Return whether the file that is now at `path` is one of the additions."""
@@ -222,48 +259,104 @@ class DeliveryWriter:
         self._staged_files[path] = staged.name
 
     def _create_plan(self) -> Plan:
-        is_whole = self._header.is_full_list and self._header.part_count == 1
-        matched_paths = self._earlier_paths if is_whole else self._matched_paths
-        removed_paths = {path for path in matched_paths if not self._is_kept(path)}
-        for other in self._journal.list_other_plans():
-            removed_paths -= {
-                *other.removed_files,
-                *(item.path for item in other.delivery.additions),
-            }
-        for path in self._staged_files.keys() - removed_paths:
-            if os.path.lexists(join_path(self._directory, path)):
-                raise FileExistsError(
-                    f"{path} exists in {self._directory}. To replace it, call `remove_files` too."
-                )
-            parents = join_path(self._directory, path).parents
-            if not (parent := next(filter(os.path.lexists, parents))).is_dir():
-                raise NotADirectoryError(f"Cannot write {path}: {parent} is not a directory.")
-        for path in removed_paths:
-            if os.path.lexists(retained := join_path(self._journal.retained_directory, path)):
-                raise FileExistsError(f"{retained} exists already. Give the delivery another name.")
-        removed = hash_files(self._directory, sorted(removed_paths))
-        additions = list_additions(self._directory, self._added_files.values())
-        delivery = replace(self._header, additions=additions)
-        if not delivery.is_full_list:
-            globs = tuple(dict.fromkeys(self._stated_globs))
-            unmatched = (file for file in removed if not match_globs(globs, [file.path]))
-            # Copies and pieces are one block, but each file without rows is its own.
-            ids = {f.block_id if f.row_count else f.path: f.block_id for f in unmatched}.values()
-            delivery = replace(delivery, removals=tuple(ids), remove_globs=globs)
+        directory, journal = self._directory, self._journal
+        globs = tuple(removal.glob for removal in self._removals)
+        if self._listing and self._listing.delivery_paths != journal.list_delivery_paths():
+            self._listing = None  # another delivery has changed the directory since
+        later_plans = journal.list_later_plans()
+        matched = set(self._select_removed_paths(globs))
+        for other in journal.list_other_plans():
+            matched.difference_update(other.removed_files)
+        # A later delivery that was closed first has retained some, and may have reused their paths.
+        moved = {
+            path: HashedFile(path, block_id, 1, is_piece=False)
+            for plan in reversed(later_plans)
+            for path, block_id in plan.removed_files.items()
+            if path in matched
+        }
+        superseded = self._list_superseded_paths(later_plans, moved)
+        removed = hash_files(directory, sorted(matched - moved.keys()))
         removed_files = {file.path: file.block_id for file in removed}
+        new_paths = self._staged_files.keys() - superseded
+        for path in new_paths - removed_files.keys():
+            if os.path.lexists(join_path(directory, path)):
+                raise FileExistsError(
+                    f"{path} exists in {directory}. To replace it, call `remove_files` too."
+                )
+        for path in (*removed_files, *superseded):
+            if os.path.lexists(retained := join_path(journal.retained_directory, path)):
+                raise FileExistsError(f"{retained} exists already. Give the delivery another name.")
         return Plan(
             self._header,
-            delivery,
+            self._create_delivery(removed, list(moved.values())),
             self._token,
-            tuple(self._globs),
+            globs,
             removed_files,
             self._staged_files,
+            list_removed_links(directory, removed_files, new_paths),
+            tuple(sorted(superseded)),
+        )
+
+    def _select_removed_paths(self, globs: tuple[str, ...]) -> list[str]:
+        """Return the earlier files that leave. Another program's unfinished ones are refused."""
+        is_whole = self._header.is_full_list and self._header.part_count == 1
+        earlier = self._list_earlier_paths() if is_whole or globs else []
+        paths = [path for path in earlier if is_whole or match_globs(globs, [path])]
+        if temporary := set(filter(TEMPORARY_PATH.search, paths)):
+            unknown = temporary - self._journal.list_added_paths()
+            check_visible_names(self._directory, unknown, list(map(get_literal_prefix, globs)))
+        return paths
+
+    def _list_superseded_paths(self, later_plans: list[Plan], moved: Iterable[str]) -> set[str]:
+        """Return the additions that `later_plans` remove, which could not know of them."""
+        superseded: set[str] = set()
+        for plan in later_plans:
+            delivery = plan.delivery
+            globs = ("*",) if delivery.is_full_list else delivery.remove_globs
+            superseded.update(path for path in self._added_files if match_globs(globs, [path]))
+            paths = (
+                path for path in (*self._added_files, *moved) if not match_globs(globs, [path])
+            )
+            if conflict := next((x for x in paths if match_globs(plan.globs, [x])), None):
+                raise ValueError(
+                    f"The later delivery {delivery.name!r} was closed first, and removes files by "
+                    f"id, so it does not state what becomes of {conflict}. Write delivery "
+                    f"{self._header.name!r} without the changes that it replaces."
+                )
+        return superseded
+
+    def _create_delivery(self, removed: list[HashedFile], moved: list[HashedFile]) -> Delivery:
+        additions = list_additions(self._directory, self._added_files.values())
+        delivery = replace(self._header, additions=additions)
+        if delivery.is_full_list:
+            return delivery
+        # The removal of a copy leaves its block in the snapshot.
+        changed = {*self._added_files, *(file.path for file in removed)}
+        kept = set(self._list_directory().paths if removed else ()) - changed
+        copied_ids = find_copied_ids(self._directory, removed, kept)
+        copies = [file.path for file in removed if file.block_id in copied_ids]
+        stated = [removal for removal in self._removals if not removal.by_id]
+        globs = tuple(dict.fromkeys((*delivery.remove_globs, *(x.glob for x in stated))))
+        optional = (x.glob for x in stated if x.missing_ok or match_globs([x.glob], copies))
+        # Copies and pieces are one block, but each file without rows is its own.
+        block_ids = {
+            file.block_id if file.row_count else file.path: file.block_id
+            for file in (*removed, *moved)
+            if not (file.block_id in copied_ids or match_globs(globs, [file.path]))
+        }
+        return replace(
+            delivery,
+            removals=tuple(block_ids.values()),
+            remove_globs=globs,
+            optional_globs=tuple(dict.fromkeys(optional)),
+            replaced_globs=tuple(dict.fromkeys(x.glob for x in self._removals if x.by_id)),
         )
 
     def _check_repetition(self, plan: Plan) -> None:
         self._check_header(plan)
         additions = list_additions(self._directory, self._added_files.values())
-        if additions != plan.delivery.additions or set(self._globs) != set(plan.globs):
+        globs = {removal.glob for removal in self._removals}
+        if additions != plan.delivery.additions or globs != set(plan.globs):
             raise self._create_conflict_error("other files or rows")
 
     def _check_header(self, plan: Plan) -> None:

@@ -41,6 +41,10 @@ class Delivery(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     additions: tuple[Addition, ...] = ()
     removals: tuple[BlockId, ...] = ()
     remove_globs: tuple[str, ...] = ()  # each removes every block of the parent that it matches
+    optional_globs: tuple[str, ...] = ()  # those of `remove_globs` that may match no block
+    # The globs by which `removals` were selected. They also remove the blocks that a revert has
+    # restored, of which a producer does not know.
+    replaced_globs: tuple[str, ...] = ()
     column_types: dict[str, str] = {}  # each as `parse_definition` takes it
     allow_repeats: tuple[str, ...] = ()  # globs
     reinstate: tuple[str, ...] = ()  # globs

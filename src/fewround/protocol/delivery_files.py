@@ -19,7 +19,7 @@ FORMAT_VERSION = 1
 MAXIMUM_LINE_LENGTH = 2**20
 MAXIMUM_PATH_LENGTH = 4096
 
-_CHANGE_FIELDS = ("additions", "removals", "remove_globs")
+_CHANGE_FIELDS = ("additions", "removals", "remove_globs", "optional_globs")
 _HEADER_KEYS = (
     "format",
     *(name for name in Delivery.__struct_fields__ if name not in (*_CHANGE_FIELDS, "reverts")),
@@ -41,6 +41,7 @@ class _Change(Struct, omit_defaults=True, forbid_unknown_fields=True, gc=False):
     remove_glob: str | None = None
     path: str | None = None
     end: Literal[True] | None = None
+    missing_ok: bool | None = None
 
 
 _decode_change = msgspec.json.Decoder(_Change).decode
@@ -55,8 +56,9 @@ def encode_delivery(delivery: Delivery, removed_paths: Mapping[str, str] = {}) -
     header = {key: value for key, value in header.items() if key not in _CHANGE_FIELDS}
     encode = msgspec.json.Encoder().encode
     yield encode({"format": FORMAT_VERSION, **header, "has_end_line": True}) + b"\n"
+    optional_globs = set(delivery.optional_globs)
     for glob in delivery.remove_globs:
-        yield encode(_Change(remove_glob=glob)) + b"\n"
+        yield encode(_Change(remove_glob=glob, missing_ok=glob in optional_globs or None)) + b"\n"
     for block_id in delivery.removals:
         yield encode(_Change(remove=block_id, path=removed_paths.get(block_id))) + b"\n"
     for addition in delivery.additions:
@@ -69,10 +71,11 @@ def decode_delivery(
 ) -> Delivery:
     """Return the delivery in `stream`, or raise `DeliveryFormatError` with `file_name`."""
     text = io.TextIOWrapper(stream, "utf-8-sig", "surrogateescape")
-    header, lacks_end_line, line_number = None, False, 0
+    header, needs_end_line, has_ended, line_number = None, False, False, 0
     additions: list[Addition] = []
     removals: list[str] = []
     globs: list[str] = []
+    optional_globs: list[str] = []
     try:
         for line in iter(partial(text.readline, MAXIMUM_LINE_LENGTH + 1), ""):
             line_number += 1
@@ -81,17 +84,20 @@ def decode_delivery(
             if line.isspace():
                 continue
             if header is None:
-                header, lacks_end_line = _parse_header(line)
+                header, needs_end_line = _parse_header(line)
                 continue
             match astuple(_parse_change(line)):  # class patterns would take twice as long
-                case block_id, None, None, path, None if block_id is not None and path is not None:
+                case block_id, None, None, path, None, None if (
+                    block_id is not None and path is not None
+                ):
                     additions.append(Addition(_parse_block_id(block_id), parse_path(path)))
-                case None, block_id, None, _, None if block_id is not None:
+                case None, block_id, None, _, None, None if block_id is not None:
                     removals.append(_parse_block_id(block_id))
-                case None, None, glob, None, None if glob:
+                case None, None, glob, None, None, missing_ok if glob:
                     globs.append(glob)
-                case None, None, None, None, True:
-                    lacks_end_line = False
+                    optional_globs += [glob] if missing_ok else ()
+                case None, None, None, None, True, None:
+                    has_ended = True
                 case _:
                     raise ValueError(f"expected one of {_CHANGE_FORMS}")
             if len(additions) + len(removals) + len(globs) > maximum_change_count:
@@ -105,13 +111,21 @@ def decode_delivery(
         text.detach()
     if header is None:
         raise DeliveryFormatError(f"{file_name}, line 1: expected a header, but the file is empty.")
-    if lacks_end_line:
-        raise DeliveryFormatError(
-            f'{file_name}, line {line_number}: the file ends without the line {{"end": true}} that '
-            "its header announces, so it is truncated. Copy or create it again."
+    if not has_ended and (needs_end_line or header.row_count is None):
+        cause = (
+            " that its header announces, so it is truncated. Copy or create it again."
+            if needs_end_line
+            else ", and has no `row_count`, so it may be truncated. Have the producer write that "
+            "line last."
         )
+        problem = f'the file ends without the line {{"end": true}}{cause}'
+        raise DeliveryFormatError(f"{file_name}, line {line_number}: {problem}")
     return replace(
-        header, additions=tuple(additions), removals=tuple(removals), remove_globs=tuple(globs)
+        header,
+        additions=tuple(additions),
+        removals=tuple(removals),
+        remove_globs=tuple(globs),
+        optional_globs=tuple(optional_globs),
     )
 
 

@@ -12,7 +12,7 @@ from fewround.coordinator.errors import ApiError
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.deliveries import UploadedFile
 
-CONTENT = b'{"format": 1, "dataset": "claims", "name": "n1"}\n'
+CONTENT = b'{"format": 1, "dataset": "claims", "name": "n1"}\n{"end": true}\n'
 DIGEST = hashlib.sha256(CONTENT).hexdigest()
 
 

@@ -280,7 +280,7 @@ def test_block_vacuum_keeps_a_block_that_a_concurrent_commit_reinstates(
     client.vacuum_dataset(name, 1)
     (path := tmp_path / "n3.jsonl").write_text(
         f'{{"format": 1, "dataset": "{name}", "name": "n3", "previous": "n2"}}\n'
-        f'{{"add": "{old["id"]}", "path": "{old["path"]}"}}'
+        f'{{"add": "{old["id"]}", "path": "{old["path"]}"}}\n{{"end": true}}'
     )
 
     def classify_and_commit(_, block_ids):
