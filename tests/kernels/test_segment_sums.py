@@ -279,12 +279,15 @@ def test_a_label_without_a_level_is_refused(frames, segment, name):
         sum_segment(design, draw_plausible_estimate(design), zeros)
 
 
-def test_an_overflow_is_not_finite(frames, segment):
+@pytest.mark.parametrize("with_hessian", [False, True])
+def test_an_overflow_is_left_to_the_files_if_rows_were_subtracted(frames, segment, with_hessian):
     design = bind_tables("claims ~ region + value", pd.concat(frames), **POISSON).design
     estimate = np.full(len(design.parameter_names), 400.0)
-    assert not np.isfinite(
-        sum_segment(design, estimate, segment, with_hessian=False).gradient
-    ).all()
+    zeros = replace(segment, sparse_chunks=())
+    sums = sum_segment(design, estimate, zeros, with_hessian=with_hessian)
+    assert not np.isfinite(sums.gradient).all()
+    with pytest.raises(RefusalError, match="sparse rows"):
+        sum_segment(design, estimate, segment, with_hessian=with_hessian)
 
 
 def test_a_subtraction_that_cancels_the_result_is_refused():

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from fewround.columns.operations import get_float_values
+from fewround.errors import RefusalError
 from fewround.kernels.fused.accumulator import SegmentAccumulator, can_sum_segment
 from fewround.kernels.fused.plain_runs import encode_rows
 from fewround.kernels.fused.runs import is_zero
@@ -51,9 +52,13 @@ def find_exact_scores(
     def compute_score(estimate: FloatArray) -> FloatArray:
         family, batches = get_family(design.specification), [x.batch for x in subsamples if x]
         accumulator = SegmentAccumulator(design, family, estimate, SumsOptions(with_hessian=False))
-        for item in selections:
-            accumulator.add_segment(item.segment, item.is_selected, source.check_interrupt)
-        return accumulator.compute_gradient() + compute_gradient(design, family, estimate, batches)
+        try:
+            for item in selections:
+                accumulator.add_segment(item.segment, item.is_selected, source.check_interrupt)
+            gradient = accumulator.compute_gradient()
+        except RefusalError:  # like an overflow, it leaves the local fits without a correction
+            return np.full(len(estimate), np.nan)
+        return gradient + compute_gradient(design, family, estimate, batches)
 
     return ExactScores(response_sums, compute_score, others.row_count / source.row_count)
 

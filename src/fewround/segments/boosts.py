@@ -85,6 +85,7 @@ def _find_tail(sample: Column, values: Column) -> tuple[float, float] | None:
     numbers, extremes = numbers[np.isfinite(numbers)], extremes[np.isfinite(extremes)]
     if not len(numbers):
         return None
+    extremes = np.append(extremes, [numbers.min(), numbers.max()])  # a NaN hides both extremes
     center, extent = float(numbers.mean()), float(np.abs(extremes - numbers.mean()).max())
     scale = max(float(numbers.std()), extent * 2.0**-_MAXIMUM_BOOST)
     return (center, scale) if extent > _HEAVY_TAIL_EXTENT * scale else None

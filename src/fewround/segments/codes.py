@@ -114,6 +114,8 @@ def join_columns(parts: Sequence[Column]) -> Column:
         [repeat_row(filler, len(part.values)) if is_entirely_null(part) else part for part in parts]
     )
     assert column is not None
+    if column.dictionary is None and get_value_dtype(typed) == np.uint64:  # it must not be narrowed
+        column = replace(column, values=column.values.astype(np.uint64, copy=False))
     if all(part.nulls is None for part in parts):
         return column
     nulls = [np.zeros(len(p.values), np.bool_) if p.nulls is None else p.nulls for p in parts]

@@ -152,7 +152,7 @@ class SegmentPlanner:
             return segments.divide_build(task.ranges, request)
         if (hints := get_segment_hints(request)) is None:
             return Division([], task.ranges)
-        self._record_task(task, hints)
+        self._record_task(task, hints, self._reads_only_claims(task, request))
         names, borrowed_ids = hints.list_names(), set(task.borrowed_block_ids)
         others = self.catalog.divide_ranges(task.ranges, names).other_ranges
         if borrowed := tuple(rows for rows in others if rows[0] in borrowed_ids):
@@ -169,10 +169,13 @@ class SegmentPlanner:
 
     def count_scanned_rows(self, task: Task, request: Request[Any], division: Division) -> int:
         """Return the task's rows, without those of segments of which it reads only the claims."""
+        reads_claims = self._reads_only_claims(task, request)
+        return count_rows(division.other_ranges if reads_claims else task.ranges)
+
+    def _reads_only_claims(self, task: Task, request: Request[Any]) -> bool:
         roles = request.get_selecting_roles() if isinstance(request, BatchRequest) else None
         names = list_required_names(roles) if roles else set()
-        reads_claims = self.get_dataset(task.dataset).list_sparse_names(names)
-        return count_rows(division.other_ranges if reads_claims else task.ranges)
+        return bool(self.get_dataset(task.dataset).list_sparse_names(names))
 
     async def record_reply(
         self, task: Task, request: Request[Any], division: Division, reply: Contribution
@@ -275,10 +278,14 @@ class SegmentPlanner:
             if restated := segments.take_restated_ranges(ranges, set(task.ranges)):
                 await segments.enter_late_claims(restated, task)
 
-    def _record_task(self, task: Task, hints: SegmentHints) -> None:
-        """A job's own rows are those of its largest task."""
+    def _record_task(self, task: Task, hints: SegmentHints, reads_only_claims: bool) -> None:
+        """A job's own rows are those of its largest task.
+
+        A sparse predictor or condition gets the rows packed again, unless only claims are read.
+        """
         segments, job_id = self.get_dataset(task.dataset), task.token.job_id
-        if segments.usage.record_hints(hints, segments.list_sparse_names(hints.list_names())):
+        sparse_names = segments.list_sparse_names(hints.list_names() if reads_only_claims else ())
+        if segments.usage.record_hints(hints, sparse_names):
             self._next_check_times[task.dataset] = 0.0
             self._save_usages()
         borrowed_ids = set(task.borrowed_block_ids)

@@ -1,7 +1,9 @@
 """The sums of segments.
 
 The slots of a segment stand for all of its rows, as if the sparse columns were zero. The rows of
-the sparse table are then added with their true values, and subtracted with those zeros.
+the sparse table are then added with their true values, and subtracted with those zeros. Such a
+*cleared row* need not be a row of the model, so binding has not validated it. If it is invalid, its
+two copies can differ, as the placeholders of a null do, and the files must be read instead.
 """
 
 import functools
@@ -44,6 +46,9 @@ _MAXIMUM_CANCELLATION = 2.0
 # The runs of each part, for the latest segments, designs and selections. None is `expand_part`.
 _PLANS = WeakKeyDictionary[Part, LruCache[Hashable, tuple[list[Run] | None]]]()
 _PLAN_COUNT = 4  # of a part
+# The score of a zero response is at most of the order of the mean, which the plain kernel subtracts
+# too. With another link, a well predicted event can have a far larger one.
+_LINKS_WITH_BOUNDED_SCORE = ("log", "identity", "logit")
 
 
 def can_sum_segment(design: Design, segment: Segment, is_precise: bool = False) -> bool:
@@ -63,7 +68,8 @@ class SegmentAccumulator:
     """Like a `SumsAccumulator`, for the segments that `can_sum_segment` accepts.
 
     A `RefusalError` means that the rows must be read from their files: to name the file of an
-    error, or because the subtraction of the sparse rows has cancelled too many digits.
+    error, because a cleared row is invalid, or because the subtraction of the cleared rows has
+    overflowed or cancelled too many digits.
     """
 
     def __init__(
@@ -75,10 +81,17 @@ class SegmentAccumulator:
         create_total = functools.partial(_Total, design, family, estimate, options)
         self._slots, self._added, self._subtracted = (create_total() for _ in range(3))
         self._differences = create_total(subtracts_zeros=True)
+        # It has the segments whose gradient needs the Hessian for the test of the cancellation.
+        self._tested: SegmentAccumulator | None = None
 
     @cached_property
     def _design_key(self) -> bytes:
-        return encode_value(self._design)
+        family = self._family
+        return encode_value((self._design, family.name, family.link, family.parameter))
+
+    @cached_property
+    def _validating_encoder(self) -> Encoder:
+        return Encoder(self._design)
 
     def add_segment(
         self,
@@ -89,10 +102,16 @@ class SegmentAccumulator:
         """Add the rows of each source that `is_selected`."""
         names, fills = self._encoder.column_names, segment.fill_columns
         sparse_names = [name for name in names if name in fills]
-        if has_slots := not excludes_slots(self._design, self._family, fills):
-            self._add_parts(segment, is_selected, check_interrupt)
-        row_count = sum(len(chunk.row_offsets) for chunk in segment.sparse_chunks)
+        has_slots = not excludes_slots(self._design, self._family, fills)
         is_difference = has_slots and _zeroes_only_response(self._design, segment)
+        is_bounded = is_difference and self._family.link in _LINKS_WITH_BOUNDED_SCORE
+        if has_slots and sparse_names and not (is_bounded or self._options.with_hessian):
+            options = self._options._replace(with_hessian=True)
+            arguments = self._design, self._family, self._estimate, options
+            self._tested = self._tested or SegmentAccumulator(*arguments)
+            self._tested.add_segment(segment, is_selected, check_interrupt)
+            return
+        row_count = sum(len(chunk.row_offsets) for chunk in segment.sparse_chunks)
         total = self._differences if is_difference else self._added
         for batch in iterate_sparse_batches(segment, is_selected, names, sparse_names):
             total.add_batches(encode_rows(self._encoder, batch), row_count, check_interrupt)
@@ -100,12 +119,21 @@ class SegmentAccumulator:
                 zeros = {name: repeat_row(fills[name], batch.row_count) for name in sparse_names}
                 rows = replace(batch, columns={**batch.columns, **zeros}, masks={})
                 self._subtracted.add_batches(
-                    encode_rows(self._encoder, rows), row_count, check_interrupt
+                    encode_rows(self._validating_encoder, rows), row_count, check_interrupt
                 )
+        if has_slots:
+            self._add_parts(segment, is_selected, is_difference, check_interrupt)
 
     def _add_parts(
-        self, segment: Segment, is_selected: NDArray[np.bool_], check_interrupt: Callable[[], None]
+        self,
+        segment: Segment,
+        is_selected: NDArray[np.bool_],
+        has_zero_response: bool,
+        check_interrupt: Callable[[], None],
     ) -> None:
+        design = self._design
+        if has_zero_response:  # also if it is null, whose placeholder is any value
+            design = structs.replace(design, roles=structs.replace(design.roles, response=None))
         key = ref(segment), self._design_key, is_selected.tobytes()
         for part in segment.parts:
             runs = None
@@ -115,7 +143,7 @@ class SegmentAccumulator:
                     plans.put_value(key, item := (self._plan_part(segment, part, is_selected),))
                 (runs,) = item
             if runs is None or not self._add_runs(part, runs, check_interrupt):
-                batches = expand_part(self._design, segment, part, is_selected)
+                batches = expand_part(design, segment, part, is_selected)
                 self._slots.add_batches(batches, segment.merged_row_count, check_interrupt)
 
     def _plan_part(
@@ -136,9 +164,9 @@ class SegmentAccumulator:
                 for run in runs
                 if isinstance(run, FusedRun)
             ]
-        except RefusalError:
+        except (UnsupportedModelError, RefusalError):
             return False
-        if not all(np.isfinite(item.gradient).all() for item in results):
+        if not all(map(_is_finite, results)):
             return False
         for item in results:
             self._slots.add_sums(item)
@@ -157,10 +185,16 @@ class SegmentAccumulator:
         )
         corrections = add_sums(self._differences.compute_sums(), add_sums(added, subtracted, -1.0))
         sums = add_sums(slots, corrections)
-        if self._options.with_hessian and (self._subtracted.has_rows or self._differences.has_rows):
-            for magnitudes, results in zip(*map(_list_positive_sums, (slots, sums)), strict=True):
-                if (magnitudes > _MAXIMUM_CANCELLATION * results).any():
-                    raise RefusalError("invalid_value", "The sparse rows dominate the sums.")
+        if self._subtracted.has_rows or self._differences.has_rows:
+            pairs = zip(*map(_list_positive_sums, (slots, sums)), strict=True)
+            is_cancelled = self._options.with_hessian and any(
+                (magnitudes > _MAXIMUM_CANCELLATION * results).any()
+                for magnitudes, results in pairs
+            )
+            if is_cancelled or not _is_finite(sums):
+                raise RefusalError("invalid_value", "The sparse rows dominate the sums.")
+        if self._tested:
+            sums = replace(sums, gradient=sums.gradient + self._tested.compute_gradient())
         return sums
 
 
@@ -222,4 +256,17 @@ def _zeroes_only_response(design: Design, segment: Segment) -> bool:
 
 def _list_positive_sums(sums: Sums) -> list[FloatArray]:
     matrices = (item for item in (sums.hessian, sums.expected_hessian) if item is not None)
-    return [np.array([sums.deviance, sums.pearson]), *map(np.diagonal, matrices)]
+    scalars = sums.deviance, sums.pearson, sums.null.hessian if sums.null else 0.0
+    return [np.array(scalars), *map(np.diagonal, matrices)]
+
+
+def _is_finite(sums: Sums) -> bool:
+    items = (
+        sums.gradient,
+        sums.hessian,
+        sums.expected_hessian,
+        sums.deviance,
+        sums.pearson,
+        sums.null,
+    )
+    return all(np.isfinite(item).all() for item in items if item is not None)

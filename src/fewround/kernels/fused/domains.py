@@ -19,6 +19,8 @@ from fewround.protocol.rows import Batch, Column
 
 Indices = NDArray[np.intp]
 
+_MAXIMUM_TERM_VALUE = 1e150  # the product of two is finite, and so adds nothing at a zero weight
+
 
 @dataclass(frozen=True, slots=True, eq=False)
 class Domain:
@@ -79,7 +81,7 @@ class Terms(NamedTuple):
     parameters: Indices  # by code and term
     values: FloatArray  # by code and term; zero where the term has no parameter
     variables: Indices  # by term; 0 is the constant
-    is_invalid: NDArray[np.bool_]  # by code; a row with such a code has an unknown label
+    is_invalid: NDArray[np.bool_]  # by code; it has an unknown label or an unbounded value
 
     def select_terms(self, terms: slice, codes: slice = slice(None)) -> "Terms":
         parameters = np.ascontiguousarray(self.parameters[codes, terms])
@@ -117,7 +119,7 @@ def tabulate_terms(design: Design, code_count: int, bound_terms: list[BoundTerm]
             cells = cells * level_count + np.minimum(levels.astype(np.intp), level_count - 1)
         parameters[:, index] = np.take(item.term.parameter_indices, cells)
         values[:, index] = item.values
-    is_finite = np.isfinite(values)
-    values[(parameters < 0) | ~is_finite] = 0.0
+    is_bounded = np.abs(values) <= _MAXIMUM_TERM_VALUE
+    values[(parameters < 0) | ~is_bounded] = 0.0
     variables = np.array([item.variable for item in bound_terms], np.intp)
-    return Terms(np.maximum(parameters, 0), values, variables, is_invalid | ~is_finite.all(axis=1))
+    return Terms(np.maximum(parameters, 0), values, variables, is_invalid | ~is_bounded.all(axis=1))

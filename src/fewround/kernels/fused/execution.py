@@ -11,7 +11,8 @@ from fewround.kernels.fused.computed import ComputedColumn
 from fewround.kernels.fused.domains import Domain
 from fewround.kernels.fused.driver import add_slices, freeze_array
 from fewround.kernels.fused.function import count_tile_floats
-from fewround.kernels.fused.runs import FusedRun
+from fewround.kernels.fused.plan import UnsupportedModelError
+from fewround.kernels.fused.runs import FusedRun, can_separate_predictor
 from fewround.kernels.fused.shape import DEVIANCE, EXPECTED, NULL_TERMS, NULL_WEIGHT, PEARSON, Shape
 from fewround.kernels.fused.tables import RunTables
 from fewround.kernels.sums import NullSums, Sums, SumsOptions
@@ -39,7 +40,10 @@ class Execution:
         )
 
     def compute_sums(self, part: Part, check_interrupt: Callable[[], None]) -> Sums:
-        """Return sums without a row count. They are not finite if a row has an unknown label."""
+        """Return sums without a row count. They are not finite if a row has an unknown label.
+
+        An `UnsupportedModelError` applies only to this estimate and these options.
+        """
         self._add_part(part, check_interrupt)
         if not self._options.with_hessian:
             EXPECTED_SHAPES.append(self._select_shape(_FIRST_ROUND_OPTIONS))
@@ -53,6 +57,8 @@ class Execution:
         slopes[-1] = self._options.null_intercept or 0.0
         class_terms = self._run.class_terms
         effects = class_terms.compute_effects(estimate, [0])[0] if class_terms else np.zeros(1)
+        if shape.is_proportional and not can_separate_predictor([*effects, slopes[-1, 0]]):
+            raise UnsupportedModelError
         groups = zip(plan.group_terms, shape.groups, strict=True)
         return [
             part.heights,

@@ -23,7 +23,7 @@ from fewround.kernels.fused.computed import ComputedColumn
 from fewround.kernels.fused.domains import Domain
 from fewround.kernels.fused.shape import Argument, Codes, Value
 from fewround.kernels.fused.splines import SplineTable, create_spline_table
-from fewround.kernels.fused.values import FUNCTIONS
+from fewround.kernels.fused.values import FUNCTIONS, TOLERANT_OPERATORS, is_exact
 from fewround.model.design.design import Design, Factor, Variable
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.codec import encode_value
@@ -169,10 +169,21 @@ class PartInputs:
             value = self._load_column(expression) if expression.operator == "column" else None
             if not value and (tabulated := self._tabulate_input(expression, evaluate)):
                 value = _create_lookup(*tabulated)
-            column = self._create_column(expression, np.float64, evaluate)
-            computed = Value("load", settings=(Argument(column), "float64"))
-            self._values[expression] = value or self._trace_expression(expression) or computed
+            value = value or self._trace_expression(expression)
+            self._values[expression] = value or self._compute_number(expression)
         return self._values[expression]
+
+    def create_exact_number(self, expression: Expression) -> Value:
+        """Like `create_number`, for a value that selects a piece of a function, or the rows."""
+        if not is_exact(self.create_number(expression)):
+            self._values[expression] = self._compute_number(expression)
+        return self._values[expression]
+
+    def _compute_number(self, expression: Expression) -> Value:
+        column = self._create_column(
+            expression, np.float64, lambda domain: domain.evaluate_number(expression)
+        )
+        return Value("load", settings=(Argument(column), "float64"))
 
     def _trace_expression(self, expression: Expression) -> Value | None:
         operator, arguments = expression.operator, expression.arguments
@@ -181,7 +192,9 @@ class PartInputs:
         if not all(map(self._is_number, arguments)):  # such as a difference of dates
             return None
         if operator in FUNCTIONS:
-            return Value(operator, tuple(map(self.create_number, arguments)))
+            is_tolerant = operator in TOLERANT_OPERATORS
+            create = self.create_number if is_tolerant else self.create_exact_number
+            return Value(operator, tuple(map(create, arguments)))
         if operator == "power" and arguments[1] in _SMALL_EXPONENTS:
             return functools.reduce(
                 lambda left, right: Value("multiply", (left, right)),
@@ -238,7 +251,7 @@ class PartInputs:
         key = variable.expression, variable.center, variable.scale
         if table is None or key not in columns or not self._is_number(argument):
             return None
-        return Value("spline", (self.create_number(argument),), (table, columns.index(key)))
+        return Value("spline", (self.create_exact_number(argument),), (table, columns.index(key)))
 
     def _create_spline_table(self, argument: Expression) -> tuple[list[Any], SplineTable | None]:
         """Return the splines of `argument` in the variables, and their table."""

@@ -99,10 +99,11 @@ def create_plan(
     groups = sorted(assignment.create_groups(), key=lambda item: repr(item[0]))
     if len(groups) > _MAXIMUM_GROUP_COUNT:
         raise UnsupportedModelError
-    response, exposure, offset = (
+    response, offset = (
         None if item is None else inputs.create_number(item)
-        for item in (model.response, model.exposure, model.offset)
+        for item in (model.response, model.offset)
     )
+    exposure = None if model.exposure is None else inputs.create_exact_number(model.exposure)
     shape = Shape(
         model.family.name,
         model.family.link,
@@ -113,7 +114,7 @@ def create_plan(
         class_count,
         weights.entry_list,
         tuple(item for item in conditions if isinstance(item, Value)),
-        tuple(map(inputs.create_number, model.weights)),
+        tuple(map(inputs.create_exact_number, model.weights)),
         response,
         exposure,
         offset,

@@ -39,6 +39,9 @@ from fewround.segments.format import Part
 
 # Every term of a zero response is a constant multiple of one power of the mean.
 _PROPORTIONAL_FAMILIES = ("poisson", "tweedie")
+# Of a part of the predictor whose exponential is a separate factor. Row functions limit their
+# argument, which must not affect one part of a predictor while their sum is within the limit.
+_MAXIMUM_SEPARATE_PREDICTOR = 64.0
 _MAXIMUM_CLASS_COUNT = 40  # in one run
 # Beyond these, the plain kernel on the reader's rows is faster.
 _MAXIMUM_RUN_COUNT, _MAXIMUM_PLAIN_RUN_COUNT = 12, 3
@@ -51,6 +54,11 @@ class FusedRun:
 
 
 Run = FusedRun | PlainRun
+
+
+def can_separate_predictor(values: Any) -> bool:
+    """Return whether the exponential of each of `values` may be a separate factor of the mean."""
+    return bool((np.abs(values) <= _MAXIMUM_SEPARATE_PREDICTOR).all())
 
 
 def split_operands(item: Input | None, operator: str) -> list[Expression]:
@@ -164,6 +172,12 @@ class _RunPlanner:
                 self._restrict_entries()
         return [item for item in operands if item not in listed]
 
+    def _list_large_offsets(self, offsets: list[Expression]) -> list[Expression]:
+        """Return the offsets of the entries alone, unless their exponentials may be weights."""
+        candidates = list(filter(self._reads_only_entries, offsets)) if len(self._indices) else []
+        magnitudes = sum(np.abs(self._domain.evaluate_number(item)) for item in candidates)
+        return [] if can_separate_predictor(magnitudes) else candidates
+
     def _fold_roles(self, family: Family) -> SlotModel:
         design, roles = self._design, self._design.roles
         conditions = self._fold_inputs(_list_conditions(roles), Domain.evaluate_condition)
@@ -187,7 +201,9 @@ class _RunPlanner:
                 return np.asarray(family.evaluate_rows(0.0, domain.evaluate_number(expression))[2])
 
             exposures = self._fold_inputs(exposures, evaluate_exposure)
-            offsets = self._fold_inputs(offsets, evaluate_offset)
+            large_offsets = self._list_large_offsets(offsets)
+            offsets = [item for item in offsets if item not in large_offsets]
+            offsets = self._fold_inputs(offsets, evaluate_offset) + large_offsets
         else:
             exposures = self._list_inputs(exposures, "multiply")
             offsets = self._list_inputs(offsets, "add")

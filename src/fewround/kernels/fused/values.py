@@ -59,13 +59,23 @@ FUNCTIONS: dict[str, Callable[..., Any]] = {
     "subtract": _define_arithmetic("fsub"),
     "multiply": _define_arithmetic("fmul"),
     "divide": _define_arithmetic("fdiv"),
-    "negative": lambda value: 0.0 - value,
+    "negative": lambda value: Traced(value.builder, value.builder.fneg(value.value)),
     "abs": lambda value: _call_intrinsic("fabs", value),
     "sqrt": lambda value: _call_intrinsic("sqrt", value),
     "minimum": np.minimum,
     "maximum": np.maximum,
     "log": _trace_logarithm,
 }
+# Their results can differ from the `Encoder`'s in the last bits, and `log` is finite at 0 and at
+# infinity. All other operators give the same bits for the same operands.
+_APPROXIMATE_OPERATORS = ("log", "spline")
+# They keep such an error small, and are not finite for an infinite operand, which binding refuses.
+TOLERANT_OPERATORS = ("add", "subtract", "multiply", "negative", "abs")
+
+
+def is_exact(value: Value) -> bool:
+    """Return whether the kernel computes the bits that the `Encoder` and `predict` compute."""
+    return value.operator not in _APPROXIMATE_OPERATORS and all(map(is_exact, value.arguments))
 
 
 class ValueEmitter:

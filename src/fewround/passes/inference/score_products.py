@@ -11,7 +11,7 @@ from msgspec import structs
 
 from fewround.columns.operations import get_values
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, create_constant
+from fewround.expressions.nodes import Expression, create_constant, create_product
 from fewround.kernels.fused.accumulator import SegmentAccumulator, can_sum_segment
 from fewround.kernels.scores import compute_scores
 from fewround.kernels.sums import SumsAccumulator, SumsOptions
@@ -104,16 +104,22 @@ def _get_score_power(design: Design) -> float:
 
 
 def _raise_roles(design: Design, exponent: float) -> Design:
-    """Return a design without a response, with squared weights and the mean to `exponent`."""
-    roles, constant = design.roles, create_constant(exponent)
-    changes: dict[str, Input | None] = {"response": None}
-    for name, operator in ("weights", "multiply"), ("exposure", "power"), ("offset", "multiply"):
-        if item := getattr(roles, name):
-            operands = item.expression, item.expression if name == "weights" else constant
-            changes[name] = Input(item.name, Expression(operator, operands))
-    replacements = {roles.weights: changes.get("weights"), roles.exposure: changes.get("exposure")}
+    """Return a design without a response, with squared weights and the mean to `exponent`.
+
+    The exposure joins the offset, since its power can underflow or exceed the predictor's limit.
+    """
+    roles, weights, offset = design.roles, None, None
+    if roles.weights:
+        weights = Input(roles.weights.name, create_product([roles.weights.expression] * 2))
+    terms = [roles.offset.expression] if roles.offset else []
+    terms += [Expression("log", (roles.exposure.expression,))] if roles.exposure else []
+    if products := tuple(create_product([item, create_constant(exponent)]) for item in terms):
+        offset = Input("offset", Expression("add", products) if products[1:] else products[0])
+    replacements = {} if roles.weights == roles.exposure else {roles.weights: weights}
     multipliers = tuple(replacements.get(item) or item for item in roles.multipliers)
-    roles = structs.replace(roles, multipliers=multipliers, **changes)
+    roles = structs.replace(
+        roles, response=None, exposure=None, offset=offset, weights=weights, multipliers=multipliers
+    )
     return structs.replace(design, roles=roles)
 
 

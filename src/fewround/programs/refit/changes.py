@@ -272,7 +272,8 @@ def _has_equal_columns(earlier: Design, design: Design) -> bool:
             get_family(item.specification).link,
             (item.roles.exposure, item.roles.offset, item.roles.column_types),
             item.parameter_names,
-            [(factor.expression, factor.levels) for factor in item.factors],
+            [(x.factor_indices, x.variable_index, x.parameter_indices) for x in item.terms],
+            [replace(factor, fallback_index=None) for factor in item.factors],
             [[(x.expression, x.exponent) for x in variable.powers] for variable in item.variables],
         )
 
