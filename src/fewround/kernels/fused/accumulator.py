@@ -111,6 +111,8 @@ class SegmentAccumulator:
             self._tested = self._tested or SegmentAccumulator(*arguments)
             self._tested.add_segment(segment, is_selected, check_interrupt)
             return
+        if has_slots:
+            self._add_parts(segment, is_selected, is_difference, check_interrupt)
         row_count = sum(len(chunk.row_offsets) for chunk in segment.sparse_chunks)
         total = self._differences if is_difference else self._added
         for batch in iterate_sparse_batches(segment, is_selected, names, sparse_names):
@@ -121,8 +123,6 @@ class SegmentAccumulator:
                 self._subtracted.add_batches(
                     encode_rows(self._validating_encoder, rows), row_count, check_interrupt
                 )
-        if has_slots:
-            self._add_parts(segment, is_selected, is_difference, check_interrupt)
 
     def _add_parts(
         self,

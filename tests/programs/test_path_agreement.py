@@ -1,0 +1,150 @@
+"""Files, segments, stored sums and a data frame all give the fit of a dense reference.
+
+`FEWROUND_AGREEMENT_SEEDS=START:STOP` replaces the seeds.
+"""
+
+import os
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import fewround
+from fewround.errors import RefusalError
+from fewround.kernels.fused import plan
+from fewround.model.design.design import get_coefficient_transform
+from fewround.passes.segment_hints import create_design_hints
+from fewround.programs.binding.binding import bind_design
+from fewround.programs.fit import fit_model
+from fewround.programs.refit.changes import Bounds
+from fewround.programs.refit.refit import refit_model
+from fewround.protocol.datasets import Block
+from fewround.protocol.specification import FitOptions, ModelSpecification
+from fewround.segments.format import SegmentHints
+from tests.support.designs import bind_tables, create_working_matrix
+from tests.support.dirty_books import SPARSE_NAMES, draw_case
+from tests.support.fits import complete_document
+from tests.support.oracle import evaluate_family, maximize_likelihood
+from tests.support.refits import load_saved_fit
+from tests.support.rows import answer_types, create_source, run_program
+from tests.support.segment_sources import SegmentedSource
+from tests.support.segments import build_source_segment
+
+SEEDS = range(*map(int, os.environ.get("FEWROUND_AGREEMENT_SEEDS", "0:24").split(":")))
+
+
+def bind_terms(case, rows, frozen=None):
+    model = ModelSpecification(formula=f"reference_response ~ {case.terms}", family="gaussian")
+    program = bind_design(model, frozen, follows_data=frozen is not None)
+    return run_program(program, [create_source(rows)]).design
+
+
+def fit_reference(case, design):
+    """Return the figures of a dense fit of the clean rows. Only its terms use the product."""
+    rows, options = case.rows, case.options
+    matrix = create_working_matrix(design, rows)
+    response, weights = (rows[f"reference_{x}"].to_numpy(float) for x in ("response", "weights"))
+    offset = (rows.reference_offset + np.log(rows.reference_exposure)).to_numpy()
+    family = options.get("family", "poisson"), options.get("power") or options.get("shape")
+
+    def maximize(columns):
+        mean = response.mean() if family[0] == "gaussian" else np.log(response.mean())
+        start = np.linalg.lstsq(columns, mean - offset)[0]
+        return maximize_likelihood([(columns, response, offset, weights)], *family, start)
+
+    estimate, (_, _, expected, deviance, pearson) = maximize(matrix)
+    predictor, covariance = matrix @ estimate + offset, np.linalg.inv(expected)
+    if options.get("covariance") == "robust":
+        scores = weights * evaluate_family(*family, response, predictor)[0]
+        halves = (matrix.T * scores).T @ covariance
+        covariance = halves.T @ halves
+    elif family[0] in ("gamma", "tweedie", "gaussian"):
+        covariance *= pearson / (len(rows) - len(estimate))
+    inverses = {"gaussian": lambda x: x, "binomial": lambda x: 1 / (1 + np.exp(-x))}
+    means = inverses.get(family[0], np.exp)(predictor)
+    transform = get_coefficient_transform(design)
+    return {
+        "names": list(design.parameter_names),
+        "estimates": transform @ estimate,
+        "errors": np.sqrt(np.diag(transform @ covariance @ transform.T)),
+        "deviance": deviance,
+        "null_deviance": maximize(np.ones((len(rows), 1)))[1][3],
+        "actual_over_expected": weights @ response / (weights @ means),
+    }
+
+
+def assert_matches_reference(fit, reference, path):
+    names, estimates, errors = (
+        [item[key] for item in fit["coefficients"]]
+        for key in ("name", "estimate", "standard_error")
+    )
+    assert names == reference["names"], path
+    drift = (np.abs(estimates - reference["estimates"]) / reference["errors"]).max()
+    assert drift <= fit["manifest"]["diagnostics"]["drift_bound"] + 1e-5, path
+    np.testing.assert_allclose(errors, reference["errors"], 0.01, err_msg=path)
+    for name, tolerance in (
+        ("deviance", 1e-5),
+        ("null_deviance", 1e-7),
+        ("actual_over_expected", 1e-3),
+    ):
+        margin = 0.02 * (name == "deviance")
+        assert fit[name] == pytest.approx(reference[name], rel=tolerance, abs=margin), (path, name)
+
+
+def draw_segments(generator, case, sources):
+    """Return segments with the roles of a first commit, of the model, or of many responses."""
+    hints = [SegmentHints(), SegmentHints(response_names=SPARSE_NAMES), None][generator.integers(3)]
+    if hints is None:
+        options = dict(case.options)
+        design = bind_tables(options.pop("formula"), *case.tables, **options).design
+        hints = create_design_hints(design)
+    count = generator.choice([len(sources), len(sources), len(sources) - 1, 2])
+    groups = [sources[:count], sources[count:]][: generator.integers(1, 3)]
+    memory_bytes = int(generator.choice([2**31, 2**31, 1]))  # the least divides it into parts
+    return [build_source_segment(x, hints, memory_bytes=memory_bytes) for x in groups if x]
+
+
+def run_job(program, sources, segments, directory):
+    sources[0].results_directory = directory
+    source = SegmentedSource(sources, segments)
+    return complete_document(run_program(answer_types(program, [source]), [source]))
+
+
+def check_case(seed, directory, monkeypatch):
+    case, generator = draw_case(seed), np.random.default_rng([seed, 1])
+    monkeypatch.setattr(plan, "MINIMUM_FUSED_SLOT_COUNT", generator.choice([0, 0, 0, np.inf]))
+    print(case.options)
+    model, options = ModelSpecification(**case.options), dict(case.options)
+    sources = [create_source(table, f"month-{index}") for index, table in enumerate(case.tables)]
+    try:  # a refusal of the clean rows, as for a band without a claim, needs no comparison
+        fewround.fit(case.rows, **options)
+    except RefusalError as error:
+        pytest.skip(error.reason.code)
+    reference = fit_reference(case, bind_terms(case, case.rows))
+    segments = draw_segments(generator, case, sources)
+    frame_fit = fewround.fit(pa.concat_tables(case.tables), **options)
+    assert_matches_reference(frame_fit.document, reference, "frame")
+    rate_changes = []
+    for path, items in ("files", []), ("segments", segments):
+        fit = run_job(fit_model(model, FitOptions()), sources, items, directory / path)
+        assert_matches_reference(fit, reference, path)
+        try:  # the segments then have a source that the job lacks
+            fit = run_job(fit_model(model, FitOptions()), sources[:-1], items, directory / path)
+        except RefusalError:
+            rate_changes.append(None)
+            continue
+        earlier = bind_terms(case, case.rows[case.rows.month < len(sources) - 1])  # for its knots
+        refit_reference = fit_reference(case, bind_terms(case, case.rows, earlier))
+        blocks = [Block(sources[-1].block_id, "new.parquet", sources[-1].row_count)]
+        for new_blocks in blocks, []:  # the second refit finds the stored sums of the first
+            program = refit_model(load_saved_fit(fit), new_blocks, Bounds(1.0))
+            fit = run_job(program, sources, items, directory / path)
+            assert_matches_reference(fit, refit_reference, f"refit of {path}")
+            if new_blocks:
+                rate_changes.append([item["value"] for item in fit["changes"]["limits"]])
+    assert rate_changes[1] == pytest.approx(rate_changes[0], rel=0.01, abs=1e-3)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_every_path_matches_the_reference(seed, tmp_path, monkeypatch):
+    check_case(seed, tmp_path, monkeypatch)
