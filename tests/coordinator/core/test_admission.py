@@ -227,3 +227,25 @@ def test_snapshots_with_the_same_unreachable_block_share_one_limit():
     assert "Snapshot 19 " in runs[-1].delay_reason.message
     assert submit_job("reachable", "abc").is_started
     assert submit_job("candidate", "abcd", is_commit=True).is_started
+
+
+def test_paused_jobs_hold_no_slot():
+    cluster = BusyCluster()
+    scenario = cluster.scenario
+    for index in range(MAXIMUM_RUNNING_JOB_COUNT + 1):
+        scenario.open_job(f"job-{index}")
+    assert not scenario.core.jobs[f"job-{MAXIMUM_RUNNING_JOB_COUNT}"].is_started
+    scenario.handle_event(events.JobPaused("job-0", is_paused=True))
+    assert cluster.count_started_jobs() == MAXIMUM_RUNNING_JOB_COUNT + 1
+
+
+@pytest.mark.parametrize("is_started", [False, True])
+def test_raised_priority_applies_to_a_queued_job_and_to_sent_tasks(is_started):
+    cluster = BusyCluster()
+    job_id = cluster.submit_job("backfill", priority=-10) if is_started else None
+    cluster.add_repeating_clients([f"analyst-{index}" for index in range(20)])
+    job_id = job_id or cluster.submit_job("backfill", priority=-10)
+    assert "backfill" not in cluster.run_jobs(30)
+    cluster.scenario.handle_event(events.PriorityRaised(job_id, 100))
+    cluster.run_task()
+    assert "backfill" in cluster.run_jobs(2)

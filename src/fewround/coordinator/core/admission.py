@@ -95,7 +95,7 @@ class Admission:
             )
             running_count = bisect(running_works, _WORK_RATIO * entry.work)
             yield run, running_count < MAXIMUM_RUNNING_JOB_COUNT and not run.shared_delay_reason
-            if run.is_started and not run.delay_reason:
+            if run.is_started and not (run.delay_reason or run.is_paused):
                 insort(running_works, entry.work)
 
     def _find_shared_delays(self) -> dict[tuple[str, str], Reason | None]:

@@ -117,6 +117,18 @@ class ExchangeRequested(Struct, frozen=True, kw_only=True):
     rank: tuple[int, float] = (0, 0.0)  # of its tasks; the core sets it
 
 
+class JobPaused(Struct, frozen=True):
+    """While `is_paused`, the job waits for something other than an exchange, and has no slot."""
+
+    job_id: str
+    is_paused: bool
+
+
+class PriorityRaised(Struct, frozen=True):
+    job_id: str
+    priority: int
+
+
 class JobClosed(Struct, frozen=True):
     """The job's program ended or the job was cancelled."""
 
@@ -145,6 +157,8 @@ Event = (
     | TimeElapsed
     | JobOpened
     | ExchangeRequested
+    | JobPaused
+    | PriorityRaised
     | JobClosed
     | InventoriesRequested
     | SnapshotCommitted

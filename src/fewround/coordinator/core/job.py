@@ -54,7 +54,9 @@ class JobRun:
         self.job = job
         self.scan = scan
         self.exchange: ExchangeRun | None = None
+        self.request: ExchangeRequested | None = None  # of the exchange that is planned or open
         self.is_started = False
+        self.is_paused = False  # see `JobPaused`
         self.is_admitted = True
         self.delay_reason: Reason | None = None
         # Of other jobs that lack its rows. It keeps the job from starting and taking memory.
@@ -90,6 +92,7 @@ class JobRun:
     ) -> None:
         token = Token(epoch, self.job.job_id, self._exchange_count, request.digest)
         self._exchange_count += 1
+        self.request = request
         self._planning = self._plan_exchange(request, token, planner)
 
     def start_exchange(self) -> list[Send]:
@@ -184,6 +187,11 @@ class JobRun:
         ranges = self.exchange.unreachable
         sample = ranges[:: len(ranges) // _SAMPLED_RANGE_COUNT + 1]
         return any(snapshot.has_block(block_id) for block_id, _, _ in sample)
+
+    def is_delayed_by_other_rows(self, snapshot: Snapshot) -> bool:
+        """Return whether it is delayed for a cause that a job on `snapshot` does not share."""
+        is_resuming = self.exchange is not None and not self.exchange.unreachable
+        return bool(self.delay_reason) and not (is_resuming or self.lacks_rows_of(snapshot))
 
     def describe_shared_delay(self, snapshot: Snapshot) -> Reason | None:
         """Return `delay_reason` for a job on `snapshot`, for which `lacks_rows_of` is True."""
@@ -298,6 +306,7 @@ class JobRun:
             unassigned_rows = coverage.get_uncovered_rows({id(part) for _, part in skipped})
             self._plan = AssignmentPlan(parts, unassigned_rows)
         self.exchange, self.delay_reason, self._delayed_seconds = None, None, 0.0
+        self.request = None
         return [
             *cancellations,
             ResumeProgram(

@@ -17,7 +17,9 @@ from fewround.coordinator.core.events import (
     InventoriesRequested,
     JobClosed,
     JobOpened,
+    JobPaused,
     MessageReceived,
+    PriorityRaised,
     RefuseJob,
     ReportInventories,
     Send,
@@ -129,8 +131,16 @@ class Core:
                         if worker not in scan.answered
                     ]
             case ExchangeRequested() if event.job_id in self.jobs:
-                request = replace(event, rank=self._admission.rank_exchange(event))
-                self.jobs[event.job_id].request_exchange(request, self.epoch, self.planner)
+                self._request_exchange(event)
+            case JobPaused(job_id, is_paused) if job_id in self.jobs:
+                self.jobs[job_id].is_paused = is_paused
+            case PriorityRaised(job_id, priority) if job_id in self.jobs:
+                run = self.jobs[job_id]
+                run.job = replace(run.job, priority=priority)
+                if run.request:  # workers would keep its tasks behind those of other jobs
+                    instructions += run.cancel_tasks()
+                    run.exchange = None
+                    self._request_exchange(run.request)
             case JobClosed(job_id) if job_id in self.jobs:
                 instructions += self._close_job(job_id)
             case InventoriesRequested(request_id, dataset, awaited_workers, table_versions):
@@ -168,6 +178,10 @@ class Core:
         """Return the number of outstanding tasks of each worker."""
         exchanges = [run.exchange for run in self.jobs.values() if run.exchange]
         return Counter(task.worker for each in exchanges for task in each.outstanding.values())
+
+    def _request_exchange(self, request: ExchangeRequested) -> None:
+        request = replace(request, rank=self._admission.rank_exchange(request))
+        self.jobs[request.job_id].request_exchange(request, self.epoch, self.planner)
 
     def _check_replies(self) -> Set[str]:
         """Return the workers that owe a reply, and have the quiet ones probed."""

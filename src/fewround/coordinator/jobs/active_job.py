@@ -28,6 +28,7 @@ class ActiveJob:
     usage: JobUsage
     finished: asyncio.Event = field(default_factory=asyncio.Event)
     may_resume: asyncio.Event = field(default_factory=asyncio.Event)
+    priority: int = 0  # its own, or a higher one of a run that waits for it
     age: float = 0.0  # see `JobOpened`
     scanned_workers: frozenset[str] | None = None  # see `JobOpened`
     execution: Execution | None = None

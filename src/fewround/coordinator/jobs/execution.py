@@ -2,14 +2,21 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Sequence, Set
+from collections.abc import Awaitable, Callable, Iterator, Sequence, Set
+from contextlib import contextmanager
 
 import xxhash
 from msgspec import DecodeError, Raw
 from msgspec.structs import replace
 
 from fewround.coordinator import metrics
-from fewround.coordinator.core.events import ExchangeRequested, JobOpened, ResumeProgram
+from fewround.coordinator.core.events import (
+    ExchangeRequested,
+    JobOpened,
+    JobPaused,
+    PriorityRaised,
+    ResumeProgram,
+)
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.jobs.levels_cache import LevelsCache, get_cached_request
 from fewround.coordinator.jobs.resumption.exchange_log import ExchangeLog
@@ -127,6 +134,20 @@ class Execution:
     async def save_progress(self) -> None:
         await self._log.save_exchanges()
 
+    def raise_priority(self, priority: int) -> None:
+        if priority > self._job.priority:
+            self._job = replace(self._job, priority=priority)
+            self._driver.handle_event(PriorityRaised(self._job.job_id, priority))
+
+    @contextmanager
+    def release_slot(self) -> Iterator[None]:
+        """Let other jobs run while this one waits for something other than an exchange."""
+        self._driver.handle_event(JobPaused(self._job.job_id, is_paused=True))
+        try:
+            yield
+        finally:
+            self._driver.handle_event(JobPaused(self._job.job_id, is_paused=False))
+
     def close_job(self) -> None:
         if self._is_open:
             self._is_open = False
@@ -152,8 +173,9 @@ class Execution:
             await wait_for_turn()
             step = await self._resume_program(reply)
             del reply
-        if self._is_committed:
-            await self._is_committed.wait()
+        if self._is_committed and not self._is_committed.is_set():
+            with self.release_slot():
+                await self._is_committed.wait()
 
         if self._log.replayed_count:
             await asyncio.to_thread(self._log.restore_rows, records)
@@ -244,7 +266,8 @@ class Execution:
     async def _collect_reply(self, exchange: Exchange) -> Aggregate:
         if self._publish_files and isinstance(exchange.request, PublicationRequest):
             self._phase = exchange.name
-            return pack_result(await self._publish_files(exchange.request))
+            with self.release_slot():
+                return pack_result(await self._publish_files(exchange.request))
         self.records.append(record := await self._run_exchange(exchange))
         reply, compact = await asyncio.to_thread(_merge_replies, record.result)
         if not reply.errors:
