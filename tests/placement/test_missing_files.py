@@ -3,8 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from fewround.coordinator.history.expiry import vacuum_dataset
 from fewround.coordinator.inventories.descriptions import find_missing_files
 from fewround.coordinator.inventories.replica_cache import ReplicaCache
+from fewround.protocol.history import VacuumRequest
 from tests.support.commits import RESTATED_X, X, Y, Z, create_inventories
 from tests.support.stores import create_file, create_piece
 
@@ -79,7 +81,18 @@ def test_missed_correction_is_listed_for_a_worker_that_shares_no_other_file(data
     dataset.create_and_commit(disks, replica_count=2)
     corrected = {"a": [RESTATED_X, Y], "c": [Y, Z]}
     dataset.commit(corrected, files={x.path: x.block_id for x in (RESTATED_X, Y, Z)})
+    assert list_missing(dataset, "b", disks | corrected, "blocked") == [("a", X.path)]
+    corrected["a"].append(replace(X, path="_retained/tue/x", is_live=False))
     assert list_missing(dataset, "b", disks | corrected) == [("a", X.path)]
+
+
+def test_outdated_copy_is_overwritten_only_once_its_snapshot_has_expired(dataset):
+    dataset.create_and_commit({"a": [X], "b": [X], "c": [X]}, replica_count=3)
+    dataset.commit({"a": [RESTATED_X]}, files={X.path: RESTATED_X.block_id})
+    disks = {"a": [RESTATED_X], "b": [X], "c": [X]}
+    assert list_missing(dataset, "b", disks) == list_missing(dataset, "c", disks) == []
+    dataset.run(vacuum_dataset(dataset.open_repository(), "claims", VacuumRequest(keep=1)))
+    assert list_missing(dataset, "b", disks) == [("a", X.path)]
 
 
 def test_lost_piece_is_listed_after_a_later_commit(dataset):

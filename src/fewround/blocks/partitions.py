@@ -32,14 +32,18 @@ _BOOLEAN_DIGITS = {
 _MAXIMUM_UTC_OFFSET = np.timedelta64(14, "h")
 
 
+def list_partition_directories(path: str) -> list[str]:
+    """Return the `NAME=VALUE` directories of `path`. A delivery's name is none of them."""
+    directories = PurePosixPath(path).parts[:-1]
+    pairs = zip(("", *directories), directories, strict=False)
+    return [name for parent, name in pairs if name.find("=") > 0 and parent != RETAINED_DIRECTORY]
+
+
 def parse_partitions(path: str) -> Partitions:
     """Return the partition values of the file at `path`, relative to its dataset's directory."""
     values: dict[str, str | None] = {}
-    directories = PurePosixPath(path).parts[:-1]
-    for previous, directory in zip(("", *directories), directories, strict=False):
-        escaped_name, separator, escaped_text = directory.partition("=")
-        if not (escaped_name and separator) or previous == RETAINED_DIRECTORY:  # a delivery's name
-            continue
+    for directory in list_partition_directories(path):
+        escaped_name, _, escaped_text = directory.partition("=")
         name, text = unquote(escaped_name, errors="strict"), unquote(escaped_text, errors="strict")
         value = None if text == _NULL_PARTITION else text
         if values.setdefault(name, value) != value:

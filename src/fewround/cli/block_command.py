@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from fewround.blocks.scanning.file_partitions import make_absolute
 from fewround.blocks.scanning.scanner import scan_directory
 from fewround.blocks.split import split_block
 from fewround.cli.arguments import UsageError, add_client_arguments, create_client, parse_count
@@ -109,7 +110,7 @@ def add_block_vacuum_arguments(parser: ArgumentParser) -> None:
 def run_block_vacuum(arguments: Namespace) -> int:
     if not (directory := arguments.directory).is_dir():
         raise UsageError(f"{directory} is not a directory")
-    dataset = directory.resolve().name if arguments.dataset is None else arguments.dataset
+    dataset = make_absolute(directory).name if arguments.dataset is None else arguments.dataset
     report = vacuum_directory(
         directory,
         dataset,

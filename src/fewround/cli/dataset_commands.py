@@ -225,7 +225,8 @@ def run_dataset_missing(arguments: Namespace) -> int:
         title = (
             f"Not listed, because {arguments.worker} has another file there. If the producer has "
             "that file, deliver it from there to all holders and commit it. Otherwise it may be "
-            "damaged: move it away"
+            "damaged, or be an earlier snapshot's last copy: move it to the same path below "
+            "_retained/NAME/"
         )
         print_notice("\n".join(format_section(title, blocked)))
     return EXIT_FAILURE if lost or blocked else 0

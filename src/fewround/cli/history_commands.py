@@ -23,6 +23,22 @@ if TYPE_CHECKING:
     from typing import Any
 
 _SNAPSHOT_HELP = "an id, a delivery's name or a tag"
+_REMAINING_TITLES = {
+    "remaining_files": (
+        "Workers still have these erased or superseded files. Delete any that `block vacuum` leaves"
+    ),
+    "kept_files": (
+        "These files may have erased rows too, but a snapshot or a later commit may need them. "
+        "Check them before you delete them"
+    ),
+    "remaining_outputs": (
+        "These scored outputs may have erased rows. Score them again with --overwrite, or delete "
+        "them from the output_directory"
+    ),
+    "caching_workers": "These workers are about to drop their copies",
+    "silent_workers": "These workers did not answer, and may have others",
+    "former_workers": "These former members did not answer. Erase their disks if they still exist",
+}
 
 add_dataset_history_arguments = add_dataset_show_arguments
 add_dataset_delete_arguments = add_dataset_show_arguments
@@ -213,12 +229,10 @@ def run_dataset_vacuum(arguments: Namespace) -> int:
     if outcome["expired"] and not arguments.dry_run:
         command = f"fewround block vacuum DIRECTORY --dataset {arguments.name}"
         lines.append(f"To delete their files, run `{command}` for each copy.")
-    files = [f"{file['worker']}  {file['path']}" for file in outcome["remaining_files"]]
-    title = "Workers still have these erased files; `block vacuum` deletes only those in _retained/"
-    lines += format_section(title, files, omitted_count=outcome["omitted_count"])
-    lines += format_section(
-        "These workers did not answer, and may have others", outcome["silent_workers"]
-    )
+    omitted = {"remaining_files": "omitted_count", "kept_files": "omitted_kept_count"}
+    for key, title in _REMAINING_TITLES.items():
+        entries = [x if isinstance(x, str) else f"{x['worker']}  {x['path']}" for x in outcome[key]]
+        lines += format_section(title, entries, omitted_count=outcome.get(omitted.get(key, ""), 0))
     print_document(outcome, "\n".join(lines), arguments.json)
     return 0
 

@@ -58,14 +58,19 @@ def run_dataset_rebalance(arguments: Namespace) -> int:
 
 def add_worker_drain_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("worker", metavar="NAME")
-    parser.add_argument("--undo", action="store_true", help="give it work and copies again")
+    parser.add_argument(
+        "--undo", action="store_true", help="give it work and copies again, and end its retirements"
+    )
     add_client_arguments(parser)
 
 
 def run_worker_drain(arguments: Namespace) -> int:
     client, name = create_client(arguments), escape_text(arguments.worker)
     if arguments.undo:
-        print_document(client.undo_drain(arguments.worker), f"{name} is active", arguments.json)
+        status, text = client.undo_drain(arguments.worker), f"{name} is active"
+        if datasets := status["restored_datasets"]:
+            text += f", and no longer retired from {abbreviate_names(datasets)}"
+        print_document(status, text, arguments.json)
         return 0
     try:
         status = client.drain_worker(arguments.worker)
@@ -74,25 +79,36 @@ def run_worker_drain(arguments: Namespace) -> int:
             print_notice(_format_last_copies(error.status))
         print_document(error.status, _format_last_copies(error.status), arguments.json)
         return EXIT_REFUSED
-    text = f"{name} is drained, and has no last copy of any declared dataset. You can stop it."
-    if outputs := ", ".join(status.get("outputs", ())):
-        text += (
-            f"\nIt has the only copy of some rows of these outputs: {outputs}. If it leaves for"
-            " good, retire it, and score them again with --overwrite."
-        )
+    text = f"{name} is drained, and has no last copy. You can stop it."
     print_document(status, text, arguments.json)
     return 0
 
 
 def _format_last_copies(status: Document) -> str:
     lines = [f"{escape_text(status['worker'])} is draining, but is not safe to stop."]
+    commands = []
     for dataset, found in status["last_copies"].items():
         title = f"No worker that answers and stays has these blocks of {dataset}"
         paths = [block["path"] for block in found["blocks"]]
         lines += format_section(title, paths, omitted_count=found["block_count"] - len(paths))
-    commands = (f"`fewround dataset repair {name} --plan`" for name in status["last_copies"])
-    remedy = f"Commit any new files, make the copies of {' and '.join(commands)}, and drain again."
-    return "\n".join([*lines, remedy])
+        title = f"These files of {dataset} are temporary or unreadable. Complete or delete them"
+        lines += format_section(title, found["unknown_paths"])
+        if dataset in status["undeclared_datasets"]:
+            lines.append(
+                f"No dataset is named {dataset}. Copy that directory to a worker that stays, or "
+                "move it out of the data directory."
+            )
+        elif paths:
+            commands.append(f"`fewround dataset repair {dataset} --plan`")
+    title = (
+        "It has the only copy of some rows of these outputs. Score them again with --overwrite, "
+        "or move them out of its output_directory"
+    )
+    lines += format_section(title, status["outputs"])
+    if commands:
+        copies = " and ".join(commands)
+        lines.append(f"Commit any new files, make the copies of {copies}, and drain again.")
+    return "\n".join(lines)
 
 
 def _check_output_directory(directory: str | None) -> None:

@@ -174,6 +174,9 @@ def _skip_impossible_evaluation() -> Iterator[None]:
         paths = escape_text(abbreviate_names(error.reason.terms))
         print_notice(f"{notice} no worker has these files of the fit: {paths}.")
     except ClientError as error:
+        if error.code == "not_found":
+            print_notice(f"{notice} the fit's dataset was deleted.")
+            return
         if error.code != "forbidden":
             raise
         print_notice(f"{notice} an evaluation needs the role 'submit'.")

@@ -50,14 +50,15 @@ class RunError(ClientError):
 
 
 class LastCopiesError(ClientError):
-    """A draining worker has the last copy of some blocks. `status` lists them by dataset."""
+    """A draining worker has the last copy of some blocks or outputs. `status` lists them."""
 
     def __init__(self, status: dict[str, Any]) -> None:
-        datasets = ", ".join(status["last_copies"])
+        names = ", ".join([*status["last_copies"], *status.get("outputs", ())])
         super().__init__(
             "last_copies",
-            f"Worker {status['worker']!r} is draining, and may have last copies of {datasets}. "
-            "Commit any new files, make the copies of `plan_repair`, and drain it again.",
+            f"Worker {status['worker']!r} is draining, and may have last copies of {names}. "
+            "Commit any new files, make the copies of `plan_repair`, score any outputs again, and "
+            "drain it again.",
         )
         self.status = status
 

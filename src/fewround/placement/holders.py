@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from itertools import pairwise
 
 from fewround.datasets.replicas import ReplicaIndex
-from fewround.protocol.datasets import FileEntry, Piece
+from fewround.protocol.datasets import FileEntry, Inventory, Piece
 from fewround.store.records import HeldBlock
 
 Copies = dict[Piece | None, dict[str, str]]  # by piece (None: the whole block) and holder, a path
@@ -13,8 +13,8 @@ Copies = dict[Piece | None, dict[str, str]]  # by piece (None: the whole block) 
 
 def list_copies(replicas: ReplicaIndex, key: str, block: HeldBlock) -> Copies:
     """Return the block's copies, without a writer's temporary files, which anyone may delete."""
-    files = replicas.iterate_files(key)
-    return group_copies((x for x in files if not _is_temporary(replicas, x[0], x[1].path)), block)
+    files, inventories = replicas.iterate_files(key), replicas.inventories
+    return group_copies((x for x in files if not is_temporary(inventories[x[0]], x[1].path)), block)
 
 
 def group_copies(files: Iterable[tuple[str, FileEntry]], block: HeldBlock) -> Copies:
@@ -55,6 +55,5 @@ def list_segment_holders(replicas: ReplicaIndex, key: str) -> list[set[str]]:
     ]
 
 
-def _is_temporary(replicas: ReplicaIndex, worker: str, path: str) -> bool:
-    names = replicas.inventories[worker].temporary_paths
-    return any(f"{path}/".startswith(f"{name}/") for name in names)
+def is_temporary(inventory: Inventory, path: str) -> bool:
+    return any(f"{path}/".startswith(f"{name}/") for name in inventory.temporary_paths)

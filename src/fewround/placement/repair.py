@@ -6,10 +6,11 @@ from collections.abc import Iterator, Set
 from heapq import merge
 from itertools import chain
 
+from fewround.datasets.copies import get_file_identity
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.placement.copy_planner import CopyPlanner
 from fewround.placement.holders import Copies, iterate_segments, list_copies
-from fewround.placement.last_copies import iterate_earlier_keys, iterate_needed_keys
+from fewround.placement.needed_copies import NeededCopies, iterate_earlier_keys
 from fewround.placement.table_logs import LOG_PATH, list_log_holders, list_needed_logs
 from fewround.placement.zones import REQUIRED_ZONE_COUNT, Zones, collect_zones, has_zones
 from fewround.protocol.datasets import Piece
@@ -35,8 +36,10 @@ def plan_repair(
     """
     planner = CopyPlanner(changes, zones, leaving_workers)
     repair, visited = _Repair(planner, single_zone_keys), set[str]()
+    files = chain(*map(NeededCopies(changes, needed_ids).iterate_files, sorted(leaving_workers)))
+    new_keys = changes.get_keys("new")  # a scan could not commit a copy below `_retained/`
     keys = chain(
-        *(iterate_needed_keys(changes, name, needed_ids) for name in sorted(leaving_workers)),
+        (key for key in map(get_file_identity, files) if key not in new_keys),
         changes.get_keys("degraded"),
         single_zone_keys,
         filter(needed_ids.__contains__, iterate_earlier_keys(changes)),

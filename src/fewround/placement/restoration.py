@@ -2,11 +2,13 @@
 
 import posixpath
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Container, Iterator, Set
 
-from fewround.datasets.copies import get_file_identity
+from fewround.blocks.partitions import list_partition_directories
+from fewround.datasets.copies import get_file_identity, is_active
 from fewround.datasets.disk_changes import DiskChanges
-from fewround.placement.holders import group_copies
+from fewround.placement.holders import group_copies, is_temporary
+from fewround.placement.needed_copies import NeededCopies
 from fewround.placement.table_logs import is_log_prefix
 from fewround.properties import cached_property
 from fewround.protocol.commit import MissingFile, MissingFiles
@@ -18,9 +20,23 @@ from fewround.store.records import HeldBlock
 _JOB_PART_NAME = re.compile(r"part-\d+-tid-(\d+)-")  # see `blocks.scanning.job_markers`
 
 
-def list_missing_files(worker: str, changes: DiskChanges) -> MissingFiles:
+def list_missing_files(
+    worker: str, changes: DiskChanges, needed_ids: Container[str], leaving_workers: Set[str]
+) -> MissingFiles:
     """Return the files to copy to `worker`, and those that cannot go to their holder's path."""
-    target = Target(worker, changes)
+    target, needed = Target(worker, changes), NeededCopies(changes, needed_ids)
+
+    def is_replaceable(file: FileEntry) -> bool:
+        """Another worker's list may overwrite its own outdated copy, but not a retained one."""
+        return not needed.is_needed(file) or (
+            not needed.is_uncommitted(file)
+            and any(
+                not (name in leaving_workers or is_active(copy) or copy.piece)
+                and not is_temporary(changes.replicas.inventories[name], copy.path)
+                for name, copy in changes.replicas.iterate_files(get_file_identity(file))
+            )
+        )
+
     files, blocked, renamed = (
         TruncatedList[MissingFile](lambda file: f"{file.path}\0{file.id}") for _ in range(3)
     )
@@ -32,7 +48,7 @@ def list_missing_files(worker: str, changes: DiskChanges) -> MissingFiles:
                 renamed.add_item(source)
             elif not source.holder:
                 files.add_item(source)
-            elif (moved := target.list_moved_files(source)) is None or (
+            elif (moved := target.list_moved_files(source, is_replaceable)) is None or (
                 listed.setdefault(source.path, source.id) != source.id
             ):
                 blocked.add_item(source)
@@ -51,7 +67,6 @@ class Target:
 
     def __init__(self, worker: str, changes: DiskChanges) -> None:
         self._worker, self._blocks, self._replicas = worker, changes.blocks, changes.replicas
-        self._new_keys = changes.get_keys("new")
         self._members = set(self._replicas.dataset.members)
         inventory = self._replicas.inventories.get(worker, Inventory())
         self._inventory, self._temporary_paths = inventory, set(inventory.temporary_paths)
@@ -101,10 +116,12 @@ class Target:
                 return False
         return True
 
-    def list_moved_files(self, source: MissingFile) -> list[MissingFile] | None:
+    def list_moved_files(
+        self, source: MissingFile, is_replaceable: Callable[[FileEntry], bool]
+    ) -> list[MissingFile] | None:
         """Return the renamed blocks that `source` displaces, at their committed paths.
 
-        Return None if a copy would overwrite a new file, or a block that has no such path.
+        Return None if a copy would overwrite a needed file, or a block that has no such path.
         """
         moved: dict[str, MissingFile] = {}
         while source.holder and (file := self._find_file(self._worker, source.path)):
@@ -112,7 +129,7 @@ class Target:
             if key in moved or file.block_id == source.id:
                 break
             if key not in self._blocks:
-                return None if key in self._new_keys else list(moved.values())
+                return list(moved.values()) if is_replaceable(file) else None
             block = self._blocks[key]
             copies = self._replicas.iterate_files(key)
             holders = [holder for holder, x in copies if x.path == block.path and not x.piece]
@@ -166,6 +183,5 @@ class Target:
 
 def format_unique_path(path: str, block_id: str, piece: Piece | None) -> str:
     """Return a path for the file at `path` that has its partition values, and is no other's."""
-    directories = [name for name in path.split("/")[:-1] if "=" in name]
     rows = f"-{piece.start}-{piece.stop}" if piece else ""
-    return "/".join([*directories, f"{block_id}{rows}.parquet"])
+    return "/".join([*list_partition_directories(path), f"{block_id}{rows}.parquet"])

@@ -12,10 +12,11 @@ from fewround.client.client import Client
 from fewround.producer.journal import JOURNAL_DIRECTORY, acquire_lock
 from fewround.producer.listing import inspect_files
 from fewround.protocol.deliveries import RETAINED_DIRECTORY
+from fewround.protocol.history import VACUUM_DIRECTORY
 
-_VACUUM_NAME = ".vacuum"  # no delivery's name begins with a dot
 # It is on the file system of the retained files, and workers serve nothing below its last name.
-_DELETION_DIRECTORY = f"{RETAINED_DIRECTORY}/{_VACUUM_NAME}/{JOURNAL_DIRECTORY}"
+_DELETION_DIRECTORY = f"{VACUUM_DIRECTORY}/{JOURNAL_DIRECTORY}"
+_LOCK_NAME = ".vacuum"
 
 ClassifyBlocks = Callable[[Iterable[str]], Mapping[str, str]]
 
@@ -39,6 +40,8 @@ def vacuum_directory(
 ) -> VacuumReport:
     """Delete the files below `_retained/` that only expired snapshots of `dataset` have.
 
+    It keeps the blocks of other datasets' unexpired snapshots, which may share the directory.
+
     A commit may reinstate such a block at any time. So its file is first hidden from workers, and
     is deleted only if the block is still expired after every commit that could have seen it.
     `may_start_processes` hashes many small files faster, but imports the main module again.
@@ -50,7 +53,7 @@ def vacuum_directory(
     if dry_run or not (directory / RETAINED_DIRECTORY).is_dir():
         return _create_report(directory, hash_files(), classify_blocks)
     hidden_directory = directory / _DELETION_DIRECTORY
-    if (lock := acquire_lock(directory / JOURNAL_DIRECTORY / _VACUUM_NAME)) is None:
+    if (lock := acquire_lock(directory / JOURNAL_DIRECTORY / _LOCK_NAME)) is None:
         raise BlockingIOError(f"Another `block vacuum` of {directory} is running.")
     with lock:
         _restore_files(hidden_directory, directory)  # those of an interrupted call
@@ -76,11 +79,7 @@ def vacuum_directory(
 
 def _hash_retained_files(directory: Path, may_start_processes: bool) -> dict[str, str]:
     """Return the block id of each retained file, which is empty if the file cannot be read."""
-    paths = [
-        f"{RETAINED_DIRECTORY}/{path}"
-        for path in _list_files(directory / RETAINED_DIRECTORY)
-        if not path.startswith(f"{_VACUUM_NAME}/")
-    ]
+    paths = [f"{RETAINED_DIRECTORY}/{x}" for x in _list_files(directory / RETAINED_DIRECTORY)]
     results = inspect_files(directory, paths, may_start_processes)
     return {path: "" if isinstance(item, str) else item.block_id for path, item in results.items()}
 

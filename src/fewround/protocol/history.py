@@ -104,10 +104,15 @@ class VacuumOutcome(Struct, frozen=True, kw_only=True):
     kept_count: int  # of all snapshots that are not expired
     kept: dict[str, list[str]]  # each snapshot beyond `keep`, with the references that keep it
     overridden: dict[str, list[str]]  # each of `expired` that has references, with them
-    # With `erase`, unless the dataset is in shared storage: the workers' files of erased blocks.
-    remaining_files: list[RemainingFile] = []
+    # The other fields are only set with `erase`, and say where its rows may remain.
+    remaining_files: list[RemainingFile] = []  # nothing needs them
     omitted_count: int = 0  # of `remaining_files`
-    silent_workers: list[str] = []  # the members that may have others
+    kept_files: list[RemainingFile] = []  # a snapshot or a later commit may need them
+    omitted_kept_count: int = 0
+    remaining_outputs: list[RemainingFile] = []  # each path is in the worker's `output_directory`
+    caching_workers: list[str] = []  # those that have not yet dropped a copy from shared storage
+    silent_workers: list[str] = []  # those that may have others
+    former_workers: list[str] = []  # the same, but retired, or no members of a shared dataset
 
 
 class BlockQuery(Struct, frozen=True, forbid_unknown_fields=True):

@@ -45,10 +45,16 @@ class LastCopies(Struct, frozen=True):
 
     block_count: int
     blocks: list[BlockLocation]  # the first of them
+    unknown_paths: list[str] = []  # the first of the temporary or unreadable files
+
+    def __bool__(self) -> bool:
+        return bool(self.block_count or self.unknown_paths)
 
 
 class DrainStatus(Struct, frozen=True, kw_only=True):
     worker: str
     status: Literal["drained", "draining", "active"]  # "draining" while it has last copies
     last_copies: dict[str, LastCopies] = {}  # by dataset that has any
-    outputs: list[str] = []  # the names of the scoring jobs' outputs of which it has files
+    undeclared_datasets: list[str] = []  # the keys of `last_copies` that are only directories
+    outputs: list[str] = []  # the scored outputs of which it has files. They have no other copy
+    restored_datasets: list[str] = []  # after an undo: those from which it was retired

@@ -224,10 +224,12 @@ def test_overwrite_needs_no_retired_worker(tmp_path):
     with run_cluster(tmp_path / "data", tmp_path / "state", replica_count=2) as cluster:
         fit = cluster.client.fit("claims", FORMULA, exposure="exposure")
         worker = cluster.client.predict(fit, output_dataset="prices")["outputs"][0]["worker"]
-        assert "these outputs: prices." in cluster.run_command("worker", "drain", worker).stdout
+        assert "  prices" in cluster.run_command("worker", "drain", worker, exit_code=3).stdout
         cluster.kill(worker)
         shutil.rmtree(get_output_root(cluster) / worker)
-        cluster.client.retire_worker("claims", worker)
+        refusal = cluster.run_command("dataset", "retire", "claims", worker, exit_code=3)
+        assert "outputs: prices" in refusal.stderr
+        cluster.client.retire_worker("claims", worker, allow_loss=True)
         result = cluster.client.predict(
             fit, output_dataset="prices", overwrite=True, delay_timeout=5
         )

@@ -1,7 +1,8 @@
-"""The answer to `block vacuum`: whether a kept snapshot needs a block."""
+"""Whether a kept snapshot needs a block."""
 
 import asyncio
-from collections.abc import Sequence, Set
+from collections.abc import Container, Mapping, Sequence, Set
+from dataclasses import dataclass
 
 from fewround.coordinator.catalog import get_dataset
 from fewround.coordinator.history.expiry import load_needed_ids
@@ -10,36 +11,54 @@ from fewround.store.records import DatasetRecord
 from fewround.store.repository import Repository
 
 
+@dataclass(frozen=True, slots=True)
+class _IdUnion:
+    sets: Sequence[Set[str]]
+
+    def __contains__(self, block_id: object) -> bool:
+        return any(block_id in ids for ids in self.sets)
+
+
 class BlockStates:
-    """Keeps the ids of the last dataset, since each of its machines sends the same question."""
+    """Keeps the ids of each dataset, since each of its machines sends the same question."""
 
     def __init__(self, repository: Repository) -> None:
         self._repository = repository
         self._lock = asyncio.Lock()
-        self._version: object = None
-        self._needed_ids: Set[str] = frozenset()
+        self._needed_ids: dict[str, tuple[object, Set[str]]] = {}  # with their version, by dataset
 
     async def load_needed_ids(self, dataset: DatasetRecord) -> Set[str]:
         """Return the id of each block of a snapshot that has not expired."""
         async with self._lock:
-            expiry = dataset.expired_sequence, dataset.kept_snapshots
-            if (version := (dataset.name, dataset.sequence, expiry)) != self._version:
-                self._needed_ids = await load_needed_ids(self._repository, dataset)
-                self._version = version
-            return self._needed_ids
+            for name in self._needed_ids.keys() - self._repository.datasets.keys():
+                del self._needed_ids[name]
+            version = dataset.latest_snapshot, dataset.expired_sequence, dataset.kept_snapshots
+            known = self._needed_ids.get(dataset.name)
+            if not known or known[0] != version:
+                known = version, await load_needed_ids(self._repository, dataset)
+                self._needed_ids[dataset.name] = known
+            return known[1]
+
+    async def load_all_needed_ids(self, dataset: DatasetRecord) -> Container[str]:
+        """Return those of `dataset` and of all others, since links can give two the same files."""
+        datasets = {**self._repository.datasets, dataset.name: dataset}
+        return _IdUnion([await self.load_needed_ids(item) for item in datasets.values()])
 
     async def classify_blocks(
-        self, name: str, block_ids: Sequence[str], commit_lock: asyncio.Lock
+        self, name: str, block_ids: Sequence[str], commit_locks: Mapping[str, asyncio.Lock]
     ) -> list[BlockState]:
         """Return the state of each block after every commit that has begun before this call."""
-        async with commit_lock:
+        for other in [key for key in self._repository.datasets if key != name]:
+            async with commit_locks[other]:
+                pass
+        async with commit_locks[name]:
             dataset = get_dataset(self._repository, name)
             committed_ids = await self._repository.load_committed_ids(name)
-        needed_ids = await self.load_needed_ids(dataset)
+        needed_ids = await self.load_all_needed_ids(dataset)
 
         def get_state(block_id: str) -> BlockState:
-            if block_id in needed_ids:
-                return "needed"
-            return "expired" if block_id in committed_ids else "unknown"
+            if block_id not in committed_ids:
+                return "unknown"
+            return "needed" if block_id in needed_ids else "expired"
 
         return await asyncio.to_thread(list, map(get_state, block_ids))

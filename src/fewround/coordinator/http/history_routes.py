@@ -12,7 +12,7 @@ from fewround.coordinator import catalog
 from fewround.coordinator.commits.steps import run_commit
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.history import listings
-from fewround.coordinator.history.expiry import add_remaining_files, vacuum_dataset
+from fewround.coordinator.history.expiry import mark_expired, vacuum_dataset
 from fewround.coordinator.history.reverts import create_revert
 from fewround.coordinator.history.settings import alter_dataset, check_deletion
 from fewround.coordinator.history.tags import add_tag, remove_tag
@@ -20,8 +20,10 @@ from fewround.coordinator.http.middleware import create_json_response, get_submi
 from fewround.coordinator.http.requests import read_body
 from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.http.routes import create_description_response, get_dataset_name
+from fewround.coordinator.jobs.output_records import list_held_outputs, list_output_holders
 from fewround.coordinator.leadership.leader import Leader
 from fewround.coordinator.models.records import format_run_prefix
+from fewround.placement.erased_rows import Erasure, add_remaining_rows
 from fewround.protocol.commit import CommitOutcome, DatasetDescription
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.history import (
@@ -173,23 +175,41 @@ async def _vacuum_dataset(request: web.Request, leader: Leader) -> web.Response:
     vacuum: VacuumRequest = await read_body(request, leader)
     if vacuum.dry_run:
         name = get_dataset_name(request, leader)
-        outcome, block_ids = await vacuum_dataset(leader.repository, name, vacuum)
+        outcome, erasure = await vacuum_dataset(leader.repository, name, vacuum)
     else:
         fields = {key: getattr(vacuum, key) for key in ("keep", "expire_results", "erase")}
         async with _change_dataset(request, leader, "dataset_vacuumed", **fields) as name:
-            outcome, block_ids = await vacuum_dataset(leader.repository, name, vacuum)
-    if block_ids and not (dataset := leader.repository.datasets[name]).shared:
-        inventories = await leader.driver.scan_dataset(name)
-        outcome = await asyncio.to_thread(
-            add_remaining_files, outcome, dataset, block_ids, inventories
-        )
+            outcome, erasure = await vacuum_dataset(leader.repository, name, vacuum)
+            if erasure and (distributor := leader.shared.get_distributor(name)):
+                distributor.release_files()
+    if erasure:
+        outcome = await _add_remaining_rows(leader, outcome, erasure)
     return create_json_response(outcome)
+
+
+async def _add_remaining_rows(
+    leader: Leader, outcome: VacuumOutcome, erasure: Erasure
+) -> VacuumOutcome:
+    repository, name = leader.repository, outcome.dataset
+    inventories, directories = await asyncio.gather(
+        leader.driver.scan_dataset(name), leader.jobs.outputs.list_directories()
+    )
+    changes = await leader.replicas.compare_disks(repository, name, inventories)
+    catalog.get_dataset(repository, name)  # it may have been deleted during the scan
+    dataset = mark_expired(changes.replicas.dataset, set(outcome.expired))  # for a dry run
+    needed_ids = await leader.block_states.load_all_needed_ids(dataset)
+    outputs = {
+        worker: list_held_outputs(repository, worker, directories.get(worker))
+        for worker in list_output_holders(repository).union(directories)
+    }
+    arguments = outcome, erasure, changes, needed_ids, directories, outputs
+    return await asyncio.to_thread(add_remaining_rows, *arguments)
 
 
 async def _classify_blocks(request: web.Request, leader: Leader) -> web.Response:
     name = get_dataset_name(request, leader)
     query: BlockQuery = await read_body(request, leader)
-    states = await leader.block_states.classify_blocks(name, query.ids, leader.commit_locks[name])
+    states = await leader.block_states.classify_blocks(name, query.ids, leader.commit_locks)
     return create_json_response(BlockStateList(states))
 
 

@@ -1,7 +1,8 @@
 """The routes that plan copies, and that drain and retire workers."""
 
 import asyncio
-from collections.abc import Set
+from collections.abc import Iterable, Set
+from contextlib import suppress
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -9,21 +10,28 @@ from aiohttp import web
 from fewround.coordinator import catalog
 from fewround.coordinator.core.events import DrainingChanged
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.history.expiry import load_earlier_blocks
 from fewround.coordinator.http.middleware import create_json_response, get_submitter
 from fewround.coordinator.http.requests import read_query
 from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.http.routes import create_description_response, get_local_dataset_name
+from fewround.coordinator.jobs.output_records import list_held_outputs, list_output_holders
 from fewround.coordinator.leadership.leader import Leader
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.replicas import ReplicaIndex
-from fewround.errors import suggest_match
-from fewround.placement.last_copies import find_last_copies, iterate_earlier_keys
+from fewround.errors import abbreviate_names, suggest_match
+from fewround.key_sets import NO_KEYS
+from fewround.placement.last_copies import find_last_copies, may_hide_files
+from fewround.placement.needed_copies import iterate_earlier_keys
 from fewround.placement.rebalancing import plan_rebalancing
 from fewround.placement.repair import plan_repair
 from fewround.protocol.commit import DatasetDescription
 from fewround.protocol.placement import CopyPlan, DrainStatus, LastCopies
 from fewround.store.audit_lines import audit_write
-from fewround.store.records import OUTPUT_PREFIX
+from fewround.store.changelog import NO_BLOCKS
+from fewround.store.interface import StoreFullError
+from fewround.store.records import DatasetRecord, HeldBlock
+from fewround.store.repository import Repository
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,8 +42,12 @@ class _Placement:
     leaving_workers: Set[str]  # the draining ones, and the retired ones that still answer
     needed_ids: Set[str]  # of the unexpired snapshots; empty if no worker has earlier blocks
 
-    async def find_last_copies(self, worker: str) -> LastCopies:
-        arguments = self.changes, worker, self.leaving_workers, self.needed_ids
+    async def find_last_copies(self, repository: Repository, worker: str) -> LastCopies:
+        earlier: Iterable[tuple[str, HeldBlock]] = ()
+        if may_hide_files(self.changes, worker):
+            blocks = await load_earlier_blocks(repository, self.changes.replicas.dataset)
+            earlier = blocks.iterate_items()
+        arguments = self.changes, worker, self.leaving_workers, self.needed_ids, earlier
         return await asyncio.to_thread(find_last_copies, *arguments)
 
 
@@ -74,52 +86,80 @@ async def _plan_repair(request: web.Request, leader: Leader) -> web.Response:
         changes, zones = placement.changes, leader.workers.zones
         keys = await leader.replicas.find_single_zone_blocks(changes, zones) or set()
         arguments = changes, zones, keys, placement.leaving_workers, placement.needed_ids
-        return create_json_response(await asyncio.to_thread(plan_repair, *arguments))
+        return await _report_plan(leader, await asyncio.to_thread(plan_repair, *arguments))
 
 
 async def _plan_rebalancing(request: web.Request, leader: Leader) -> web.Response:
     async with leader.listing_lock:
         placement = await _scan_placement(leader, get_local_dataset_name(request, leader))
         arguments = placement.changes, leader.workers.zones, placement.leaving_workers
-        return create_json_response(await asyncio.to_thread(plan_rebalancing, *arguments))
+        return await _report_plan(leader, await asyncio.to_thread(plan_rebalancing, *arguments))
+
+
+async def _report_plan(leader: Leader, plan: CopyPlan) -> web.Response:
+    """A target may stop before any scan has found its copies."""
+    with suppress(StoreFullError):  # a repair must be possible without a write
+        await leader.repository.add_holders(plan.dataset, {copy.target for copy in plan.copies})
+    return create_json_response(plan)
 
 
 async def _drain_worker(request: web.Request, leader: Leader) -> web.Response:
     """The worker is draining before the check, so that two drains never count on each other."""
     worker = await _save_draining(request, leader, is_draining=True)
-    last_copies = {}
-    for name in sorted(leader.repository.datasets):
+    repository, last_copies = leader.repository, {}
+    for name in sorted(repository.datasets):
         async with leader.commit_locks[name]:  # a retirement in progress may count on `worker`
-            dataset = leader.repository.datasets.get(name)  # None if deleted during the wait
+            dataset = repository.datasets.get(name)  # None if deleted during the wait
             if not dataset or dataset.shared:
                 continue
             placement = await _scan_placement(leader, name)
         replicas = placement.changes.replicas
-        is_holder = worker in replicas.dataset.members or worker in replicas.workers
-        if is_holder and (found := await placement.find_last_copies(worker)).block_count:
-            last_copies[name] = found
-    outputs = leader.repository.get_records(OUTPUT_PREFIX).values()
+        if worker in replicas.dataset.list_holders() | replicas.workers:
+            last_copies[name] = await placement.find_last_copies(repository, worker)
+    reply = (await leader.jobs.outputs.list_directories()).get(worker)
+    undeclared = [x for x in (reply.datasets if reply else ()) if x not in repository.datasets]
+    for name in undeclared:
+        last_copies[name] = await _find_undeclared_copies(leader, name, worker)
+    last_copies = {name: found for name, found in last_copies.items() if found}
+    outputs = [output.path for output in list_held_outputs(repository, worker, reply)]
     return create_json_response(
         DrainStatus(
             worker=worker,
-            status="draining" if last_copies else "drained",
+            status="draining" if last_copies or outputs else "drained",
             last_copies=last_copies,
-            outputs=sorted(item.name for item in outputs if worker in item.workers),
+            undeclared_datasets=[name for name in undeclared if name in last_copies],
+            outputs=outputs,
         )
     )
+
+
+async def _find_undeclared_copies(leader: Leader, name: str, worker: str) -> LastCopies:
+    dataset = DatasetRecord(name=name, worker_count=1, replica_count=1, worker_local_paths=True)
+    scanned = await leader.driver.scan_dataset(name)
+    inventories = {key: inventory for key, inventory in scanned.items() if not inventory.is_share}
+    replicas = await asyncio.to_thread(ReplicaIndex, dataset, inventories)
+    if worker not in replicas.workers:
+        return LastCopies(0, [], [] if worker in scanned.keys() - inventories.keys() else ["."])
+    changes = await asyncio.to_thread(DiskChanges, replicas, NO_BLOCKS, NO_KEYS)
+    leaving = set(leader.workers.draining_workers)
+    for other in leader.repository.datasets.values():
+        leaving.update(other.retired_members)
+    return await asyncio.to_thread(find_last_copies, changes, worker, leaving, NO_KEYS)
 
 
 async def _undo_drain(request: web.Request, leader: Leader) -> web.Response:
     worker = await _save_draining(request, leader, is_draining=False)
     with audit_write("retirement_undone", submitter=get_submitter(request).name, worker=worker):
-        await leader.repository.undo_retirements(worker)
-    return create_json_response(DrainStatus(worker=worker, status="active"))
+        names = await leader.repository.undo_retirements(worker)
+    status = DrainStatus(worker=worker, status="active", restored_datasets=names)
+    return create_json_response(status)
 
 
 async def _save_draining(request: web.Request, leader: Leader, *, is_draining: bool) -> str:
     """Return the name of the request's worker."""
     worker, registry = request.match_info["worker"], leader.driver.core.registry
     known = leader.list_members() | registry.list_known_workers() | leader.workers.draining_workers
+    known |= list_output_holders(leader.repository)
     for dataset in leader.repository.datasets.values():
         known |= dataset.list_holders().union(dataset.retired_members)
     if worker not in known:
@@ -140,14 +180,17 @@ async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
         # The scan follows the wait for `commit_locks`, during which `worker` may return.
         placement = await _scan_placement(leader, name)
         replicas = placement.changes.replicas
-        if worker not in (members := replicas.dataset.members):
+        if worker not in (members := leader.repository.datasets[name].list_holders()):
             message = f"Worker {worker!r} is not a member of dataset {name!r}."
             raise ApiError("not_found", message + suggest_match(worker, members))
         if query.if_silent and worker in replicas.workers:
             message = f"Worker {worker!r} has returned since this request began."
             raise ApiError("conflict", f"{message} To retire it anyway, repeat the command.")
         if not query.allow_loss:
-            _check_last_copies(await placement.find_last_copies(worker), worker, replicas)
+            found = await placement.find_last_copies(leader.repository, worker)
+            reply = (await leader.jobs.outputs.list_directories()).get(worker)
+            held = list_held_outputs(leader.repository, worker, reply)
+            _check_last_copies(found, [x.path for x in held if x.dataset == name], worker, replicas)
         fields = {"dataset": name, "worker": worker, "allow_loss": query.allow_loss}
         with audit_write("worker_retired", submitter=get_submitter(request).name, **fields):
             await leader.repository.retire_worker(name, worker)
@@ -155,20 +198,30 @@ async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
     return await create_description_response(leader, name)
 
 
-def _check_last_copies(found: LastCopies, worker: str, replicas: ReplicaIndex) -> None:
-    if not found.block_count:
-        return
+def _check_last_copies(
+    found: LastCopies, outputs: list[str], worker: str, replicas: ReplicaIndex
+) -> None:
     is_answering, name = worker in replicas.workers, replicas.dataset.name
-    remedy = (
-        f"Run `fewround worker drain {worker}`, which names the remedy."
-        if is_answering
-        else "Start the workers that are down, or deliver these files again."
-    )
+    if found.block_count:
+        files = (
+            f"{found.block_count:,} of the blocks of dataset {name!r}, such as "
+            f"{found.blocks[0].path}"
+        )
+    elif found.unknown_paths:
+        files = f"these temporary or unreadable files: {abbreviate_names(found.unknown_paths)}"
+    elif outputs:
+        files = f"rows of these scored outputs: {abbreviate_names(outputs)}"
+    else:
+        return
+    remedy = "Start the workers that are down."
+    if is_answering:
+        remedy = f"Run `fewround worker drain {worker}`, which names the remedy."
+    elif found.block_count:
+        remedy += " If a block is only in earlier snapshots, `dataset vacuum` can expire those."
     raise ApiError(
         "last_copies",
-        f"Worker {worker!r} {'has' if is_answering else 'may have'} the last copy of "
-        f"{found.block_count:,} of the blocks of dataset {name!r}, such as "
-        f"{found.blocks[0].path}. {remedy} To give them up, pass --allow-loss.",
+        f"Worker {worker!r} {'has' if is_answering else 'may have'} the last copy of {files}. "
+        f"{remedy} To give them up, pass --allow-loss.",
     )
 
 

@@ -1,8 +1,9 @@
 """What the workers have and lack of a dataset's latest snapshot. Nothing here writes."""
 
 import asyncio
-from collections.abc import Mapping, Set
+from collections.abc import Container, Mapping, Set
 
+from fewround.coordinator.history.block_states import BlockStates
 from fewround.coordinator.inventories.replica_cache import ReplicaCache
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.outcome import locate_block
@@ -34,9 +35,16 @@ async def find_missing_files(
     worker: str,
     inventories: Mapping[str, Inventory],
     cache: ReplicaCache,
+    block_states: BlockStates | None = None,
+    draining_workers: Set[str] = frozenset(),
 ) -> MissingFiles:
     changes = await cache.compare_disks(repository, name, inventories)
-    return await asyncio.to_thread(list_missing_files, worker, changes)
+    dataset = changes.replicas.dataset
+    needed_ids: Container[str] = ()
+    if changes.get_keys("removed"):
+        needed_ids = await (block_states or BlockStates(repository)).load_all_needed_ids(dataset)
+    leaving = {*draining_workers, *dataset.retired_members}
+    return await asyncio.to_thread(list_missing_files, worker, changes, needed_ids, leaving)
 
 
 def _create_description(changes: DiskChanges, single_zone_keys: Set[str]) -> DatasetDescription:

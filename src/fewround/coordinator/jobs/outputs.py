@@ -7,6 +7,7 @@ from collections.abc import Coroutine, Iterable, Mapping, Set
 from contextlib import suppress
 from functools import partial
 from typing import Any, Literal
+from weakref import WeakKeyDictionary
 
 import msgspec
 import structlog
@@ -17,6 +18,12 @@ from fewround.coordinator.core.worker_registry import Liveness
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.jobs.active_job import ActiveJob
 from fewround.coordinator.jobs.output_calls import OutputCalls
+from fewround.coordinator.jobs.output_records import (
+    is_abandoned,
+    is_complete,
+    is_unfinished,
+    omit_retired_workers,
+)
 from fewround.errors import RefusalError, abbreviate_names, create_reason
 from fewround.passes.scoring.scores import Publication, PublicationRequest
 from fewround.protocol.api import FINAL_STATES, ScoringSubmission
@@ -44,13 +51,14 @@ class Outputs:
         self._calls = OutputCalls(driver)
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by name
         self._cleaned_names: set[str] = set()  # those for which `_clean_output` runs
+        self._draining_holders = WeakKeyDictionary[asyncio.Task[None], set[str]]()  # by job
         self.record_reply = self._calls.record_reply
 
     def check_name(self, job_id: str, submission: ScoringSubmission) -> None:
         """Refuse a name that another job has, unless `submission` overwrites it."""
         record = self._get_record(submission.output_dataset)
         if record and record.job_id != job_id and not submission.overwrite:
-            owner = record.replaced if self._is_abandoned(record) else record
+            owner = record.replaced if is_abandoned(self._repository, record) else record
             if owner:
                 problem = f"Job {owner.job_id} has written the output {record.name!r}."
                 raise _refuse_name(record.name, problem, True)
@@ -77,7 +85,7 @@ class Outputs:
                 async with self._locks[name]:
                     self.check_name(job_id, submission)
                     record = self._get_record(name)
-                    if not (record and record.job_id != job_id and self._is_completing(record)):
+                    if not (record and record.job_id != job_id and self._may_complete(record)):
                         job.commit_delay = None
                         return await self._publish_files(job_id, job, submission, files)
                 message = f"Job {record.job_id} is still writing the output {name!r}."
@@ -100,6 +108,8 @@ class Outputs:
         self, job_id: str, job: ActiveJob, submission: ScoringSubmission, files: PublicationRequest
     ) -> Publication:
         holders = files.files.keys()
+        if self._has_new_draining_holder(job, holders):
+            return Publication()
         record = self._create_next_record(job_id, submission)
         required = {*record.workers, *(record.replaced.workers if record.replaced else ())}
         status = self._repository.jobs.get(job_id)
@@ -129,6 +139,8 @@ class Outputs:
             backup_workers=tuple(sorted(owners.union(record.backup_workers))),
         )
         await job.retry_while_full(partial(_save_job_record, self._repository, record))
+        if self._has_new_draining_holder(job, holders):  # a later drain finds the record
+            return Publication()
         requests = {x: replace(requests[x], step="publish", is_required=True) for x in workers}
         if not _are_done(replies := await wait(requests, workers), workers, job_id):
             return Publication()
@@ -144,15 +156,15 @@ class Outputs:
         if not (earlier := self._get_record(record.name)):
             return record
         if earlier.job_id != job_id:
-            earlier = self._omit_retired_workers(earlier)
+            earlier = omit_retired_workers(self._repository, earlier)
         record = replace(record, backup_workers=earlier.backup_workers)
-        if self._is_complete(earlier):
+        if is_complete(self._repository, earlier):
             return replace(record, replaced=replace(earlier, replaced=None))
         return replace(
             record,
             job_ids=tuple(dict.fromkeys([*earlier.job_ids, job_id])),
             workers=earlier.workers,
-            replaced=earlier.replaced and self._omit_retired_workers(earlier.replaced),
+            replaced=earlier.replaced and omit_retired_workers(self._repository, earlier.replaced),
         )
 
     async def _clean_output(self, name: str) -> None:
@@ -169,7 +181,7 @@ class Outputs:
 
     async def _clean_directories(self, saved: OutputRecord) -> None:
         """Delete the output that a complete job has replaced, or undo any other job's steps."""
-        if self._is_complete(saved):
+        if is_complete(self._repository, saved):
             pending = await self._call_step(saved, "finish", saved.backup_workers)
             record = replace(saved, job_ids=(saved.job_id,), replaced=None, backup_workers=pending)
         else:
@@ -230,15 +242,6 @@ class Outputs:
         finally:
             job.commit_delay = None
 
-    def _omit_retired_workers(self, record: OutputRecord) -> OutputRecord:
-        dataset = self._repository.datasets.get(record.dataset)
-        retired = dataset.retired_members if dataset else ()
-        return replace(
-            record,
-            workers=tuple(x for x in record.workers if x not in retired),
-            backup_workers=tuple(x for x in record.backup_workers if x not in retired),
-        )
-
     def _create_request(
         self, record: OutputRecord, step: Literal["prepare", "remove", "finish"]
     ) -> OutputRequest:
@@ -248,22 +251,22 @@ class Outputs:
     def _get_record(self, name: str) -> OutputRecord | None:
         return self._repository.get_records(OUTPUT_PREFIX).get(f"{name}/")
 
-    def _is_abandoned(self, record: OutputRecord) -> bool:
-        if job := self._repository.jobs.get(record.job_id):
-            return job.status in FINAL_STATES - {"complete"}
-        return not record.is_published
-
-    def _is_complete(self, record: OutputRecord) -> bool:
-        job = self._repository.jobs.get(record.job_id)
-        return job.status == "complete" if job else record.is_published
-
-    def _is_completing(self, record: OutputRecord) -> bool:
+    def _may_complete(self, record: OutputRecord) -> bool:
         """Return whether the job has published its files, and may still end in any state."""
-        return record.is_published and not (self._is_complete(record) or self._is_abandoned(record))
+        return record.is_published and is_unfinished(self._repository, record)
+
+    def _has_new_draining_holder(self, job: ActiveJob, holders: Set[str]) -> bool:
+        """Its drain may have succeeded already. Another attempt gives it only its last copies."""
+        known = self._draining_holders.setdefault(job.task, set())
+        workers = (holders & self._registry.draining_workers) - known
+        known |= workers
+        return bool(workers)
 
     def _needs_cleaning(self, record: OutputRecord) -> bool:
         has_backups = bool(record.replaced or record.backup_workers)
-        return self._is_abandoned(record) or (has_backups and self._is_complete(record))
+        return is_abandoned(self._repository, record) or (
+            has_backups and is_complete(self._repository, record)
+        )
 
 
 @serialize_write

@@ -109,6 +109,17 @@ class Distributor:
             if snapshot.id != self.get_dataset().latest_snapshot:
                 self._record_change()
 
+    def release_files(self) -> None:
+        """Have the workers drop all that only expired snapshots or the last listing have.
+
+        The caller holds the dataset's commit lock.
+        """
+        dataset = self.get_dataset()
+        expired_ids = set(filter(dataset.is_expired, dataset.snapshots))
+        self._snapshots = {key: x for key, x in self._snapshots.items() if key not in expired_ids}
+        self._listed = None
+        self._record_change()
+
     def retry_failures(self) -> None:
         """Have the failed loads repeated, so that no request is refused for an outdated cause."""
         if self.plan.failures:

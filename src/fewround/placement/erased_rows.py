@@ -1,0 +1,94 @@
+"""Where the rows of erased blocks may remain. No I/O. See journal/needed-copies.md."""
+
+import posixpath
+from collections import defaultdict
+from collections.abc import Container, Iterable, Mapping, Set
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from fewround.datasets.copies import get_file_identity, is_active
+from fewround.datasets.disk_changes import DiskChanges
+from fewround.placement.needed_copies import NeededCopies
+from fewround.protocol.datasets import UNCONVERTED_PREFIX, FileEntry
+from fewround.protocol.file_table import find_file
+from fewround.protocol.history import VACUUM_DIRECTORY, RemainingFile, VacuumOutcome
+from fewround.protocol.messages import DirectoryReply, HeldOutput
+from fewround.protocol.truncation import TruncatedList
+
+
+@dataclass(frozen=True, slots=True)
+class Erasure:
+    block_ids: Set[str]
+    snapshot_ids: Set[str]  # all that have any of `block_ids`, expired or not
+    holders: Set[str]  # the workers that held any of them at a commit
+
+
+def add_remaining_rows(
+    outcome: VacuumOutcome,
+    erasure: Erasure,
+    changes: DiskChanges,
+    needed_ids: Container[str],
+    directories: Mapping[str, DirectoryReply],
+    outputs: Mapping[str, Iterable[HeldOutput]],
+) -> VacuumOutcome:
+    """Return `outcome` with every file, output and worker that may have rows of `erasure`.
+
+    `directories` has the workers that have answered, and `outputs` those of every worker.
+    """
+    replicas, dataset = changes.replicas, changes.replicas.dataset
+    needed = NeededCopies(changes, needed_ids)
+    remaining, kept = (
+        TruncatedList[RemainingFile](lambda file: f"{file.worker}\0{file.path}") for _ in range(2)
+    )
+    caching_workers = []
+    for worker in sorted(replicas.workers):
+        files = replicas.files[worker]
+        if dataset.shared:
+            if any(file.block_id in erasure.block_ids for file in files):
+                caching_workers.append(worker)
+            continue
+        views = defaultdict[str, list[FileEntry]](list)  # a Delta file can be several blocks
+        paths = set()
+        for file in files:
+            if file.path.startswith(UNCONVERTED_PREFIX):
+                views[posixpath.normpath(file.path)].append(file)
+            if _may_have_rows(file, erasure, needed):
+                paths.add(posixpath.normpath(file.path))
+        unreadable = {problem.path for problem in replicas.inventories[worker].problems}
+        for path in paths:
+            entries = filter(None, [find_file(files, path), *views[path]])
+            is_needed = path in unreadable or any(map(needed.is_needed, entries))
+            (kept if is_needed else remaining).add_item(RemainingFile(worker, path))
+        kept.add_items(RemainingFile(worker, path) for path in unreadable - paths)
+        if worker in directories and dataset.name in directories[worker].vacuumed_datasets:
+            kept.add_item(RemainingFile(worker, VACUUM_DIRECTORY))
+    scored = [
+        RemainingFile(worker, output.path)
+        for worker in sorted(outputs)
+        for output in outputs[worker]
+        if output.dataset in ("", dataset.name)
+        and (output.snapshot in erasure.snapshot_ids or output.snapshot not in dataset.snapshots)
+    ]
+    answering = replicas.workers & directories.keys()
+    former = erasure.holders if dataset.shared else set(dataset.retired_members)
+    return replace(
+        outcome,
+        remaining_files=remaining.list_items(),
+        omitted_count=remaining.omitted_count,
+        kept_files=kept.list_items(),
+        omitted_kept_count=kept.omitted_count,
+        remaining_outputs=scored,
+        caching_workers=caching_workers,
+        silent_workers=sorted(dataset.list_holders() - answering),
+        former_workers=sorted(former - dataset.list_holders() - answering),
+    )
+
+
+def _may_have_rows(file: FileEntry, erasure: Erasure, needed: NeededCopies) -> bool:
+    """Nothing shows which rows a hidden file has, if no snapshot has had it."""
+    if get_file_identity(file) in erasure.block_ids:
+        return True
+    if is_active(file) or not file.row_count or file.path.startswith(UNCONVERTED_PREFIX):
+        return False
+    return needed.is_superseded(file) or needed.is_uncommitted(file)
