@@ -48,6 +48,7 @@ class TableLog(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Of the first such revision; 0 if it has expired. Shards of one empty table differ in it.
     origin_checksum: int = 0
     restore_version: int = -1  # of the last `RESTORE`
+    is_written: bool = False  # `version` is known to be no `VACUUM`, which any copy may run
     has_views: bool = False  # deletion vectors or column mapping give one path several blocks
     unlisted_count: int = 0  # of the writer's data files that the log does not mention
     dropped_columns: tuple[str, ...] = ()  # those of live files that the table's schema lacks

@@ -87,6 +87,7 @@ class History:
     checkpoint_removals: list[str] = field(default_factory=list)  # unless `is_complete`
     checksums: list[int] = field(default_factory=list)  # the latest first
     restore_version: int = -1  # as in `TableLog`
+    is_written: bool = False  # likewise
     # The checksum of each version that adds or removes a file.
     changed_versions: dict[int, int] = field(default_factory=dict)
     is_complete: bool = False  # whether it begins with version 0
@@ -140,7 +141,10 @@ def read_history(
                 history.partition_values.setdefault(file.path, file.partition_values)
         if len(history.checksums) < _CHECKSUM_COUNT:
             history.checksums.append(checksum)
-        if any((action.commit_info or {}).get("operation") == "RESTORE" for action in actions):
+        operations = [str(x.commit_info.get("operation", "")) for x in actions if x.commit_info]
+        if version == latest_version:
+            history.is_written = any(name and "VACUUM" not in name for name in operations)
+        if "RESTORE" in operations:
             history.restore_version = max(history.restore_version, version)
         history.is_complete, later_actions = version == 0, actions
     for name in () if history.is_complete else sizes:

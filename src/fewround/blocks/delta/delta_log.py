@@ -316,6 +316,7 @@ def _read_version(
             last_change=changes[-1] if changes else None,
             origin_checksum=changes[0][1] if changes and history.is_complete else 0,
             restore_version=history.restore_version,
+            is_written=history.is_written,
             has_views=bool(any(mappings) or history.deletion_vectors)
             or any(file.deletion for file in live_files.values()),
         ),
