@@ -8,6 +8,7 @@ import pytest
 from scipy.special import expit
 
 from fewround.programs.fit import fit_model
+from fewround.protocol.saved_fits import extract_saved_fit
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from tests.support.fits import parse_fit
 from tests.support.rows import create_source, run_program
@@ -76,8 +77,9 @@ def fit_blocks(
     specification = ModelSpecification(
         formula=formula, family=family, **FAMILY_FIELDS[family], **fields
     )
+    start = start and extract_saved_fit(parse_fit(start))
     program = fit_model(
-        specification, options or FitOptions(), parse_fit(start), parse_fit(design_from), settings
+        specification, options or FitOptions(), start, parse_fit(design_from), settings
     )
     return run_program(program, [create_source(block) for block in blocks], exchanges)
 

@@ -65,6 +65,8 @@ def is_well_formed(expression: Expression) -> bool:
             has_constants = len(constants) == 4 and bool(find_attachment(str(constants[3])))
         case "hash":
             has_constants = [type(seed) for seed in constants] == [int]
+        case "later_period":
+            has_constants = [type(item) for item in constants] == [str, bool]
         case "code_points":
             has_constants = [type(flag) for flag in constants] == [bool]
         case "period":

@@ -8,6 +8,7 @@ from msgspec import Struct
 from fewround.protocol.aggregate import Label
 
 ATTACHMENT_OPERATORS = ("table_lookup", "predict")
+LATER_PERIOD_OPERATOR = "later_period"  # only in the offset of a refit with frozen wide effects
 
 
 class Expression(Struct, frozen=True, omit_defaults=True, cache_hash=True):

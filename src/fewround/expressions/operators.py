@@ -1,7 +1,7 @@
 """Every operator of an expression: how it is written, and how it is evaluated on columns.
 
 Arithmetic is float64. A null operand gives a null result, unless the operator `handles_nulls`.
-`model.scoring` adds the operator `predict`.
+`model.scoring` adds the operator `predict`, and `model.frozen_effects` adds `later_period`.
 """
 
 import ast

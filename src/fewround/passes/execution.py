@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+import fewround.model.frozen_effects  # it defines the operator `later_period`
 import fewround.model.scoring  # noqa: F401  # it defines the operator `predict`
 from fewround.errors import RefusalError
 from fewround.model.sketch import SketchKey

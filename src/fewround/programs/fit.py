@@ -1,6 +1,7 @@
 """The program of a fit: levels, summary, pilot and rounds."""
 
 import math
+from dataclasses import replace
 from typing import Any
 
 import msgspec
@@ -161,6 +162,10 @@ def _fit_terms(
             pilot = yield from correct_pilot(pilot, summary, tolerance)
     else:
         entry = PilotEntry(method="start", order=None, start=start.job_id)
+        if objective.penalty:
+            objective = replace(
+                objective, penalty=objective.penalty.start_strengths(start.strengths)
+            )
         pilot = Pilot(objective, convert_any_start(objective.design, start), entry)
     entry = structs.replace(pilot.entry, estimate=(objective.transform @ pilot.estimate).tolist())
     if is_wide:

@@ -7,9 +7,9 @@ from collections.abc import Iterator
 import numpy as np
 
 from fewround.errors import RefusalError, abbreviate_names
-from fewround.model.design.frozen_effects import load_refitted_model
 from fewround.model.design.saved import convert_to_working, load_saved_specification
 from fewround.model.design.strata import load_basis
+from fewround.model.frozen_effects import load_refitted_model
 from fewround.protocol.limits import (
     LIMIT_TITLES,
     clip_ratio,

@@ -5,13 +5,10 @@ import pandas as pd
 import pytest
 
 import fewround
-from fewround import Fit, RefusalError
-from fewround.programs.jobs import create_program
-from fewround.protocol.api import RefitSubmission
-from fewround.protocol.saved_fits import extract_saved_fit
+from fewround import RefusalError
 from tests.support.combinations import verify_on_frame
-from tests.support.fits import complete_document
-from tests.support.rows import create_source, run_program
+from tests.support.nested_models import refit_on_sources as refit
+from tests.support.rows import create_source
 from tests.support.wide_models import (
     FAMILIES,
     POSTCODE,
@@ -24,12 +21,6 @@ from tests.support.wide_models import (
 ROWS = create_territory(120_000, 46, 300, rate=1.0, skew=0.2)
 NIGHTS = [create_territory(600, 46, 300, rate=1.0, skew=0.2, seed=seed) for seed in (1, 2, 3)]
 NESTED = "C(postcode, credibility=auto, within=[district]) + mrf(postcode, graph=grid)"
-
-
-def refit(fit, sources, exchanges=None):
-    saved = extract_saved_fit(fit.result)
-    program = create_program(RefitSubmission(dataset="frame", fit=saved), {"fit": saved}, None)
-    return Fit(complete_document(run_program(program, sources, exchanges)))
 
 
 def check_frozen_refit(frozen, full, rows, dense_formula, options):
@@ -102,6 +93,45 @@ def test_new_label_of_an_unshrunk_frozen_factor_is_refused():
     fit = fewround.fit(ROWS, "cost ~ postcode", family="gamma", frozen_refits=1)
     with pytest.raises(RefusalError, match=r"new label of postcode.*--new-fit"):
         refit(fit, [create_source(ROWS), create_source(NIGHTS[0].assign(postcode="new"))])
+
+
+def create_daily_rows(days, create_labels):
+    days = np.resize(days, 300 * len(days))
+    claims = np.random.default_rng(days[0]).poisson(0.2 * np.exp(np.sin(days) + (days == 69)))
+    return pd.DataFrame({"day": create_labels(days), "week": days // 7, "claims": claims})
+
+
+def convert_to_dates(days):
+    return (pd.Timestamp("2030-01-07") + pd.to_timedelta(days, "D")).date
+
+
+@pytest.mark.parametrize("create_labels", [convert_to_dates, lambda days: 2000 + days])
+@pytest.mark.parametrize("new_days", [range(7), range(70, 77), [0, 30, 69, 70]], ids=str)
+def test_unseen_period_has_the_effect_that_predict_gives_it(create_labels, new_days):
+    parts = [create_daily_rows(np.array(x), create_labels) for x in (range(7, 70), new_days)]
+    formula = "claims ~ C(day, credibility=auto, within=[week])"
+    full = fewround.fit(parts[0], formula, frozen_refits=1)
+    frozen, rows = refit(full, list(map(create_source, parts))), pd.concat(parts)
+    assert frozen.predict(rows).sum() == pytest.approx(rows.claims.sum(), rel=1e-4)
+
+
+def test_label_outside_the_listed_levels_is_refused():
+    rows = create_daily_rows(np.arange(20), lambda days: days)
+    term = f"C(day, credibility=auto, within=[week], levels={list(range(20))})"
+    fit = fewround.fit(rows, f"claims ~ {term}", frozen_refits=1)
+    with pytest.raises(RefusalError, match="new label of day"):
+        refit(fit, [create_source(rows), create_source(rows[:5].assign(day=20))])
+
+
+def test_earlier_period_of_an_unshrunk_frozen_factor_is_refused():
+    days = np.arange(7, 2110)
+    rows = pd.DataFrame({"day": convert_to_dates(np.tile(days, 3))})
+    rows["cost"] = np.random.default_rng(0).gamma(2, 1, len(rows))
+    fit = fewround.fit(rows, "cost ~ C(day)", family="gamma", frozen_refits=1)
+    earlier, later = (rows[:1].assign(day=convert_to_dates([day])) for day in (0, 2110))
+    assert refit(fit, [create_source(rows), create_source(later)]).result.wide.frozen
+    with pytest.raises(RefusalError, match="new label of day"):
+        refit(fit, [create_source(rows), create_source(earlier)])
 
 
 def test_freezing_needs_a_wide_factor():

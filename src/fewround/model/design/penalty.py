@@ -7,7 +7,8 @@ The differences of a spline of degree 3 or more, a *curve*, may have the wrong s
 `curve_constraints`.
 """
 
-from collections.abc import Sequence
+import math
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -48,7 +49,7 @@ class PenaltyGroup:
     is_smooth: bool = False
     # Of an estimated strength: the last round's change of its logarithm, and the next one's limit.
     log_change: float = 0.0
-    log_change_limit: float = 32.0
+    log_change_limit: float = math.inf
 
 
 @dataclass(frozen=True)
@@ -143,6 +144,17 @@ class Penalty:
     def replace_strengths(self, strengths: Sequence[float]) -> "Penalty":
         pairs = zip(self.groups, strengths, strict=True)
         return replace(self, groups=tuple(replace(group, strength=float(x)) for group, x in pairs))
+
+    def start_strengths(self, saved: Mapping[str, Sequence[float]]) -> "Penalty":
+        """Return the penalty whose estimated strengths start at the `saved` ones of their terms."""
+        remaining = {term: iter(strengths) for term, strengths in saved.items()}
+        strengths = (
+            next(remaining[group.term], group.strength)
+            if group.is_estimated and group.term in remaining
+            else group.strength
+            for group in self.groups
+        )
+        return self.replace_strengths(list(strengths))
 
     def fix_strengths(self) -> "Penalty":
         return replace(self, groups=tuple(replace(x, is_estimated=False) for x in self.groups))

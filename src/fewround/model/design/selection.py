@@ -26,6 +26,7 @@ from fewround.columns.row_loops import find_true_indices
 from fewround.errors import ReasonCode, describe_missing_column, suggest_match
 from fewround.expressions.interpreter import LEGACY_SUFFIX, evaluate_expression
 from fewround.expressions.nodes import (
+    LATER_PERIOD_OPERATOR,
     Expression,
     find_columns_by_reading,
     get_column_note,
@@ -255,7 +256,8 @@ class Selection:
         except EvaluationError as error:
             names = list_columns(error.expression)
             problem = f"In {item.name}, {error}."
-            if error.expression.operator == "lookup" and FROZEN_INPUT_PREFIX in item.name:
+            is_unseen = error.expression.operator in ("lookup", LATER_PERIOD_OPERATOR)
+            if is_unseen and FROZEN_INPUT_PREFIX in item.name:
                 problem = (
                     f"A new label of {', '.join(names)} has no frozen effect. Fit the model again,"
                     " as with `run --new-fit`."

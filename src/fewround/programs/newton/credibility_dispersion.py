@@ -96,9 +96,9 @@ def estimate_dispersion(objective: Objective, figures: FitFigures) -> float:
         return 1.0
     row_count = objective.totals.observation_count
     deviance, degrees_of_freedom = figures.deviance, figures.degrees_of_freedom
-    residual_count = max(row_count - degrees_of_freedom, 1.0)
     if not objective.family.curvature_rate:
-        return deviance / residual_count
+        return (deviance + figures.penalty_square) / max(row_count - figures.free_count, 1.0)
+    residual_count = max(row_count - degrees_of_freedom, 1.0)
     power = get_variance_power(objective.family) or 1.0
     information = objective.event_information * objective.totals.event_count
     pearson = figures.pearson / residual_count

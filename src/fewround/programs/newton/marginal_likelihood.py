@@ -12,7 +12,6 @@ from fewround.model.design.penalty import Penalty
 from fewround.programs.newton.bordered_information import BorderedInformation
 from fewround.programs.newton.penalized_step import PenalizedStep
 from fewround.programs.newton.strength_search import (
-    CRITERION_TOLERANCE,
     LOG_STEP_TOLERANCE,
     Criterion,
     StrengthSearch,
@@ -74,29 +73,12 @@ class MarginalLikelihood(StrengthSearch):
         initial = np.log([group.strength for group in self._groups])
         if (best := self.find_local_maximum(initial)) is None:
             return None
-        for start in self._list_starts() if is_global else ():
-            other = self.find_local_maximum(start, best)
-            if other and other.value < best.value - CRITERION_TOLERANCE:
-                best = other
+        if is_global:
+            best = self.find_highest_maximum(best, self._start, self._is_smooth)
         if np.abs(best.logs - initial).max() < LOG_STEP_TOLERANCE:
             return None
         estimated = iter(np.exp(best.logs).tolist())
         return [next(estimated) if g.is_estimated else g.strength for g in self._penalty.groups]
-
-    def _list_starts(self) -> list[FloatArray]:
-        """Return moment estimates: of all groups, and without each one that has credibility.
-
-        Groups that can explain the same variation, such as levels and their uncentred slopes, give
-        the likelihood a maximum for each explanation.
-        """
-        points = [self._start]
-        if len(self._groups) > 1:
-            is_omitted = np.eye(len(self._groups))[~self._is_smooth]
-            points += list(np.where(is_omitted, self._upper, self._start))
-        return [
-            np.where(criterion.logs == self._upper, self._upper, criterion.moment_logs)
-            for criterion in filter(None, map(self._evaluate_likelihood, points))
-        ]
 
     def _evaluate_likelihood(self, logs: FloatArray) -> Criterion | None:
         logs, information = np.clip(logs, self._lower, self._upper), self._information

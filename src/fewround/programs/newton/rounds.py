@@ -25,7 +25,7 @@ from fewround.programs.newton.null_model import NullFit, complete_null_fit, upda
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.round_sums import RoundSums, convert_sums, correct_intercept
 from fewround.programs.newton.sampled_steps import correct_long_step, run_score_round
-from fewround.programs.newton.separation import check_separation
+from fewround.programs.newton.separation import check_step_separation
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import ROUND_NAME, ExchangeDetails, Steps, run_exchange
 
@@ -35,10 +35,6 @@ _START_DEVIANCE_RATIO = 1.5
 _CORRECTED_CHANGE = 0.5
 # A separating step reaches at least this length in a line search.
 _SEPARATION_LENGTH = 2.0
-# The change of a predictor from which its row is presumed separated: by a step, and since the
-# null model.
-_STEP_MARGIN = 0.01
-_SATURATION_MARGIN = 10.0
 # A variable is recentred when its weighted variance is below this share of its mean square.
 _VARIANCE_SHARE = 1e-3
 
@@ -143,13 +139,11 @@ class _RowSource(SumsSource[Iteration]):
         return step.sums.estimate + length * step.step
 
     def check_separation(self, step: NewtonStep) -> Steps[None]:
-        """Under separation the step moves the separated rows, or the estimate saturates them."""
-        objective = step.objective
         if self._doubts.can_be_separated and step.certificate is None:
-            yield from check_separation(objective, step.step, _STEP_MARGIN)
-            if not step.decomposition.is_well_conditioned:
-                displacement = step.sums.estimate - objective.compute_null_estimate()
-                yield from check_separation(objective, displacement, _SATURATION_MARGIN)
+            may_be_saturated = not step.decomposition.is_well_conditioned
+            yield from check_step_separation(
+                step.objective, step.sums.estimate, step.step, may_be_saturated
+            )
 
 
 def _recenter_objective(objective: Objective, hessian: FloatArray) -> Objective:

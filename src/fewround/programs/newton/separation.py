@@ -17,6 +17,20 @@ from fewround.protocol.exchange import Steps, run_exchange
 _EXCHANGE_LIMIT = 5
 # A component of a projected direction below this share of the largest is rounding error.
 _NEGLIGIBLE_COMPONENT = 1e-6
+# The change of a predictor from which its row is presumed separated: by a step, and since the
+# null model.
+_STEP_MARGIN = 0.01
+_SATURATION_MARGIN = 10.0
+
+
+def check_step_separation(
+    objective: Objective, estimate: FloatArray, step: FloatArray, may_be_saturated: bool
+) -> Steps[None]:
+    """Under separation `step` moves the separated rows, or `estimate` saturates them."""
+    yield from check_separation(objective, step, _STEP_MARGIN)
+    if may_be_saturated:
+        displacement = estimate - objective.compute_null_estimate()
+        yield from check_separation(objective, displacement, _SATURATION_MARGIN)
 
 
 def check_separation(objective: Objective, direction: FloatArray, margin: float) -> Steps[None]:

@@ -39,6 +39,30 @@ class StrengthSearch:
         """Return the criterion at `logs`, clipped to their limits, or None if it has no value."""
         raise NotImplementedError
 
+    def find_highest_maximum(
+        self, best: Criterion, start: FloatArray, is_smooth: Mask
+    ) -> Criterion:
+        """Return the local maximum `best`, or a higher one. `start` shrinks no credibility term."""
+        for logs in self._list_starts(start, is_smooth):
+            other = self.find_local_maximum(logs, best)
+            if other and other.value < best.value - CRITERION_TOLERANCE:
+                best = other
+        return best
+
+    def _list_starts(self, start: FloatArray, is_smooth: Mask) -> list[FloatArray]:
+        """Return moment estimates: of all groups, and without each one that has credibility.
+
+        Groups that can explain the same variation, such as levels and their uncentred slopes, give
+        the likelihood a maximum for each explanation.
+        """
+        points = [start]
+        if len(start) > 1:
+            points += list(np.where(np.eye(len(start))[~is_smooth], self._upper, start))
+        return [
+            np.where(criterion.logs == self._upper, self._upper, criterion.moment_logs)
+            for criterion in filter(None, map(self._evaluate_likelihood, points))
+        ]
+
     def find_local_maximum(
         self, logs: FloatArray, known: Criterion | None = None
     ) -> Criterion | None:

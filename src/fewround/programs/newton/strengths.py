@@ -19,6 +19,7 @@ _STATIONARY_LOG_CHANGE = 2e-3
 _STATIONARY_SMOOTH_LOG_CHANGE = 2e-2
 # The active coordinates and the dispersion depend on the strengths, and the reverse.
 _ALTERNATION_LIMIT = 20
+_FIRST_LOG_CHANGE_LIMIT = 16.0  # after a reversal; a number's unit can put a strength anywhere
 _LOG_DISPERSION_TOLERANCE = 1e-3
 
 
@@ -69,7 +70,9 @@ def record_strength_changes(previous: Penalty, penalty: Penalty) -> Penalty:
     groups = []
     for old, new in zip(previous.groups, penalty.groups, strict=True):
         change = math.log(new.strength / old.strength)
-        limit = old.log_change_limit / (2 if change * old.log_change < 0 else 1)
+        limit = old.log_change_limit
+        if change * old.log_change < 0:
+            limit = min(limit / 2, _FIRST_LOG_CHANGE_LIMIT)
         groups.append(replace(new, log_change=change or old.log_change, log_change_limit=limit))
     return replace(penalty, groups=tuple(groups))
 

@@ -2,9 +2,9 @@
 
 from typing import Any
 
-from fewround.model.design.frozen_effects import load_refitted_model
 from fewround.model.design.saved import convert_to_working
 from fewround.model.design.strata import load_basis
+from fewround.model.frozen_effects import load_refitted_model
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import StoredRoundRequest
 from fewround.programs.binding.binding import recreate_validation_request

@@ -4,12 +4,13 @@ It needs a *minorant*: a matrix L and a number c with H + S >= c L at the estima
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal
 
 import numpy as np
 
-from fewround.model.matrices import EPSILON
+from fewround.model.matrices import EPSILON, compute_semidefinite_root
+from fewround.passes.newton.row_extremes import RowExtremesRequest
 from fewround.passes.wide.level_sums import FULL_MANTISSA_BITS
 from fewround.programs.newton.interfaces import Curvature
 from fewround.programs.newton.rounding import count_roundings
@@ -18,6 +19,7 @@ from fewround.programs.wide.information import Information
 from fewround.programs.wide.objective import WideObjective
 from fewround.programs.wide.sums import WideSums
 from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps, run_exchange
 
 MinorantKind = Literal["exact", "ridge", "hubs"]
 
@@ -32,6 +34,13 @@ class Minorant:
     share: float  # c; it is 0 if rounding or the lack of a prior leaves no bound
     rounding: float  # the relative error of L in any direction, which `share` includes
     deviations: FloatArray  # upper bounds on the roots of the diagonal of (H + S)⁻¹
+    dense_row_norm: float = math.inf  # bounds that of any row's dense columns, in (H + S)⁻¹
+
+    def bound_row_norm(self, objective: WideObjective) -> float:
+        levels = self.deviations.copy()
+        levels[: objective.structure.dense_count] = 0.0
+        measured = self.dense_row_norm + objective.bound_norm(levels)
+        return min(measured, objective.bound_norm(self.deviations))
 
 
 @dataclass(frozen=True)
@@ -59,6 +68,20 @@ def create_minorant(
         deviations = np.sqrt(curvature.compute_inverse_diagonal() / share)
         limits = np.minimum(deviations, limits / math.sqrt(1 - rounding))
     return Minorant(kind, information.estimate, curvature, share, rounding, limits)
+
+
+def measure_dense_rows(objective: WideObjective, minorant: Minorant) -> Steps[Minorant]:
+    """Return `minorant` with its `dense_row_norm`, as `certify_with_row_extremes` finds it."""
+    if not minorant.share:
+        return minorant
+    dense, count = objective.dense, objective.structure.dense_count
+    inverse = minorant.curvature.solve(np.eye(objective.structure.size, count))[:count]
+    root = compute_semidefinite_root((inverse + inverse.T) / 2 / minorant.share)
+    request = RowExtremesRequest(dense.design, minorant.estimate[:count], root)
+    squares = (yield from run_exchange("ranges", request)).squared_norms
+    # The root's product has a relative error of about `EPSILON` in each entry.
+    margin = math.sqrt(EPSILON) * count * dense.bounds.bound_norm(np.linalg.norm(root, axis=1))
+    return replace(minorant, dense_row_norm=math.sqrt(squares.maximum) + margin)
 
 
 def _bound_cross_table(
@@ -150,7 +173,7 @@ def certify_estimate(
     )
     residual = gradient - objective.multiply_penalty(estimate)
     square = abs(float(residual @ minorant.curvature.solve(residual)))
-    row_norm = growth * objective.bound_norm(minorant.deviations)
+    row_norm = growth * minorant.bound_row_norm(objective)
     # The errors of the sums over rows, of those over a parent's levels, and of the penalty.
     addend_count = count_roundings(sums.is_precise) + structure.dense_count
     error = addend_count * sums.score_magnitude + structure.size * np.abs(gradient).sum()

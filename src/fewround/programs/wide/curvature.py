@@ -124,8 +124,11 @@ class WideCurvature:
 
     def compute_trace(self, matrix: SparseMatrix, parameters: slice) -> float:
         """Return the trace of the inverse times the penalty `matrix` of `parameters`."""
-        part = next(item for item in self.parts if parameters.stop <= item.parameters.stop)
-        return part.compute_trace(matrix, parameters)
+        return sum(
+            part.compute_trace(matrix, parameters)
+            for part in self.parts
+            if part.parameters.start <= parameters.start < part.parameters.stop
+        )
 
 
 def _multiply_columns(first: FloatArray, second: FloatArray) -> FloatArray:

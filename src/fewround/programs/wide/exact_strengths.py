@@ -25,7 +25,7 @@ from fewround.protocol.exchange import Steps
 _SOLUTION_TOLERANCE = 1e-3
 # Of the deviance. After a step with a larger decrease, the round's Pearson sum is stale.
 _SETTLED_DECREASE = 1e-4
-_LOG_STEP_LIMIT, _RADIUS_GROWTH = 3.0, 1.3
+_LOG_STEP_LIMIT = 3.0
 _SAMPLING_SHARE = 0.3  # of a step: the standard deviation that probes may add
 _NEGLIGIBLE_DECREASE = 1e-8  # of the criterion, which is flat near a variance of 0
 _MAXIMUM_GAIN, _MAXIMUM_LOG_STEP = 10.0, 0.5  # of the dispersion's response to a step
@@ -37,7 +37,6 @@ class ExactSteps:
 
     def __init__(self) -> None:
         self.pair_count = INITIAL_PAIR_COUNT  # it never falls, so that all steps see one criterion
-        self._radius, self._previous = _LOG_STEP_LIMIT, np.zeros(1)
 
     def solve_model(self, probes: Probes, sums: WideSums) -> Steps[LinearModel]:
         """Return the model whose origin is Newton's step, by the exact information of `probes`."""
@@ -53,7 +52,7 @@ class ExactSteps:
     ) -> Steps[FloatArray | None]:
         """Return the changes of the log strengths: 0 within `tolerance`, and None if too early.
 
-        `model` is that of `solve_model`. A reversal halves the limit of the steps.
+        `model` is that of `solve_model`.
         """
         objective, point = probes.curvature.objective, model.origin
         residual = model.gradient - objective.multiply_penalty(model.estimate)
@@ -67,13 +66,7 @@ class ExactSteps:
         equations = _Equations(probes, model, point, overlaps)
         changes = yield from equations.find_changes(self.pair_count, tolerance)
         self.pair_count = probes.pair_count
-        if not changes.any():
-            return changes
-        self._radius *= _RADIUS_GROWTH
-        if (changes * self._previous).sum() < 0:
-            self._radius = max(np.abs(self._previous).max() / 2, 10 * tolerance)
-        self._previous = changes * min(self._radius / np.abs(changes).max(), 1.0)
-        return self._previous
+        return changes
 
     def is_stationary(
         self, probes: Probes, posterior: Posterior, model: LinearModel, tolerance: float
@@ -93,7 +86,8 @@ class _Equations:
     ) -> None:
         self._probes, self._model, self._point = probes, model, point
         self._objective = objective = probes.curvature.objective
-        self._squares = point @ multiply_each_penalty(objective, point)
+        parts = multiply_each_penalty(objective, point)
+        self._squares, overlaps = point @ parts, overlaps + objective.compute_alias_overlaps(parts)
         self._overlaps = (overlaps + overlaps.T) / 2
         limits = list_log_limits(objective, probes.curvature.information).T
         changes = np.clip(limits - np.log(objective.strengths), -_LOG_STEP_LIMIT, _LOG_STEP_LIMIT)

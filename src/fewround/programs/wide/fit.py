@@ -33,7 +33,7 @@ from fewround.programs.wide.accuracy import WideSolution
 from fewround.programs.wide.objective import create_wide_objective
 from fewround.programs.wide.rounds import run_wide_rounds
 from fewround.programs.wide.start import convert_any_start
-from fewround.programs.wide.strengths import LinearModel
+from fewround.programs.wide.strengths import LinearModel, check_stationary_strengths
 from fewround.programs.wide.structure import WideStructure, bind_structure
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
@@ -69,12 +69,16 @@ def fit_wide_terms(
         dense = yield from sum_saturated_likelihoods(dense)
     if dense.has_estimated_dispersion:
         _check_residual_count(structure, dense.totals.observation_count)
-    objective = create_wide_objective(dense, structure)
+    saved = start.strengths if start is not None and entry.method == "start" else {}
+    objective = create_wide_objective(dense, structure, saved)
+    has_strengths = all(item.term.name in saved for item, _ in objective.shrunk_terms)
     estimate = objective.extend_estimate(pilot.estimate)
     if start is not None and entry.method == "start":
         working = convert_any_start(bound.design, start)
         estimate = structure.center_graphs(structure.convert_from_design(working))
-    solution, rounds = yield from run_wide_rounds(objective, estimate, null_fit.deviance, tolerance)
+    solution, rounds = yield from run_wide_rounds(
+        objective, estimate, null_fit.deviance, tolerance, has_strengths, doubts
+    )
     manifest = create_manifest(
         FitManifest,
         excluded_row_count=bound.excluded_row_count,
@@ -124,7 +128,9 @@ def _describe_fit(
     fitted = FittedEstimate(estimate, sums.deviance, solution.deviance_error_bound)
     figures = yield from assess_fit(replace(dense, design=scored), fitted)
     holdout = yield from evaluate_holdout(design, estimate)
-    root = compute_semidefinite_root(dispersion * solution.variances.dense)
+    root = compute_semidefinite_root(solution.variances.dense)
+    alias_root = posterior.objective.alias_terms.covariance_root
+    root = math.sqrt(dispersion) * np.hstack([root, alias_root])
     covariance, variances = Covariance(dense.transform, root), np.empty(len(estimate))
     variances[structure.design_indices] = dispersion * solution.variances.coefficients
     variances[:count] = covariance.matrix.diagonal()
@@ -168,6 +174,7 @@ def _describe_fit(
             point = sums.estimate, sums.gradient
             model = LinearModel(*point, *point, sums.deviance, sums.pearson)
             dispersion = model.estimate_dispersion(posterior)
+            check_stationary_strengths(posterior, solution.information, sums.estimate, dispersion)
         weight_total = bound.totals.weight_total
         result.penalty = describe_penalty(
             design, groups, degrees_of_freedom, dispersion, weight_total

@@ -8,9 +8,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
-from fewround.model.design.frozen_effects import freeze_design, freeze_specification, thaw_design
 from fewround.model.design.saved import load_model
 from fewround.model.design.wide_terms import has_wide_terms, split_design
+from fewround.model.frozen_effects import freeze_design, freeze_specification, thaw_design
 from fewround.programs.inference.coefficients import describe_coefficients
 from fewround.protocol.results import FitResult, FrozenEffects, PenaltySummary
 from fewround.protocol.saved_fits import SavedFit

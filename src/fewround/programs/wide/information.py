@@ -10,7 +10,7 @@ from fewround.passes.wide.level_sums import Border, LevelSums
 from fewround.programs.wide.curvature import BorderedMatrix, WideCurvature
 from fewround.programs.wide.level_solver import LevelSolver, SparseMatrix
 from fewround.programs.wide.objective import WideObjective
-from fewround.programs.wide.structure import WideStructure
+from fewround.programs.wide.structure import Block, WideStructure
 from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
 
@@ -57,10 +57,15 @@ class Information:
         border = np.vstack([block.border for block in self.blocks])
         return np.hstack([border, linalg.block_diag(*self.heavy.borders)]) if self.heavy else border
 
-    def complete_blocks(self, objective: WideObjective) -> WideCurvature:
-        """Return the curvature without `cross`, which is exact for one factor."""
+    def complete_blocks(self, objective: WideObjective, only: Block | None = None) -> WideCurvature:
+        """Return the curvature without `cross`, which is exact for one factor.
+
+        With `only`, the parameters of the other factor are constants.
+        """
         dense, parts = self.dense + objective.dense_penalty, []
         for block, sums in zip(objective.structure.blocks, self.blocks, strict=True):
+            if only is not None and block is not only:
+                continue
             solver = LevelSolver(
                 sums.gram + objective.create_block_penalty(block), block.constraints
             )

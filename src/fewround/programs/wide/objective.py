@@ -1,5 +1,6 @@
 """What a wide fit minimizes: half the deviance, plus quadratic penalties on all parameters."""
 
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -8,6 +9,7 @@ from scipy import sparse
 from fewround.model.design.penalty import Mask, PenaltyGroup
 from fewround.model.matrices import transform_symmetric
 from fewround.programs.newton.objective import Objective
+from fewround.programs.wide.dense_aliases import AliasTerms, compute_alias_terms, create_empty_terms
 from fewround.programs.wide.level_priors import LevelPrior
 from fewround.programs.wide.level_solver import SparseMatrix
 from fewround.programs.wide.structure import Block, BlockTerm, WideStructure
@@ -22,6 +24,8 @@ class WideObjective:
     dense: Objective  # of the dense terms; the strengths of its penalty are only initial ones
     structure: WideStructure
     strengths: FloatArray  # of each of `dense_groups`, and then of each of `shrunk_terms`
+    # The diagonal of the first dense block. It scales the penalty of `alias_terms`.
+    dense_information: FloatArray | None = None
 
     @property
     def dense_groups(self) -> tuple[PenaltyGroup, ...]:
@@ -36,6 +40,24 @@ class WideObjective:
         """Of each strength."""
         wide = [item.term.credibility == "auto" for item, _ in self.shrunk_terms]
         return np.array([*(group.is_estimated for group in self.dense_groups), *wide], np.bool_)
+
+    @property
+    def strength_names(self) -> list[str]:
+        """The term of each strength."""
+        dense = [group.term for group in self.dense_groups]
+        return dense + [item.term.name for item, _ in self.shrunk_terms]
+
+    def mark_estimated_strengths(self, block: Block | None) -> Mask:
+        """Return `is_estimated`, without the terms of any other factor than `block`."""
+        terms = self.structure.terms if block is None else block.terms
+        wide = [any(item is other for other in terms) for item, _ in self.shrunk_terms]
+        return self.is_estimated & np.array([True] * len(self.dense_groups) + wide, np.bool_)
+
+    @cached_property
+    def is_smooth(self) -> Mask:
+        """Of each strength."""
+        dense = [group.is_smooth for group in self.dense_groups]
+        return np.array(dense + [False] * len(self.shrunk_terms), np.bool_)
 
     @cached_property
     def dense_weights(self) -> FloatArray:
@@ -58,9 +80,29 @@ class WideObjective:
         return np.append(self.dense_shares.sum(axis=1), wide)
 
     @cached_property
+    def alias_terms(self) -> AliasTerms:
+        penalty, information = self.dense.penalty, self.dense_information
+        if penalty is None or information is None or not penalty.aliases.size:
+            return create_empty_terms(self.structure.dense_count)
+        weights = self.dense_weights.sum(axis=0)
+        return compute_alias_terms(penalty, self.dense.transform, weights, information)
+
+    @cached_property
     def dense_penalty(self) -> FloatArray:
-        """Its matrix, in working parameters."""
-        return transform_symmetric(np.diag(self.dense_weights.sum(axis=0)), self.dense.transform)
+        """Its matrix, in working parameters and with that of `alias_terms`."""
+        weights, root = self.dense_weights.sum(axis=0), self.alias_terms.penalty_root
+        return transform_symmetric(np.diag(weights), self.dense.transform) + root @ root.T
+
+    def scale_aliases(self, dense_block: FloatArray) -> "WideObjective":
+        """Return the objective with `dense_information`, which keeps its first value."""
+        if self.dense_information is not None:
+            return self
+        return replace(self, dense_information=dense_block.diagonal())
+
+    def compute_alias_overlaps(self, scores: FloatArray) -> FloatArray:
+        """Return what `alias_terms` removes from the products of `scores` with their solutions."""
+        products = scores[: self.structure.dense_count].T @ self.alias_terms.covariance_root
+        return products @ products.T
 
     def get_strength(self, item: BlockTerm) -> float:
         index = [other is item for other, _ in self.shrunk_terms].index(True)
@@ -122,9 +164,14 @@ class WideObjective:
         return estimate
 
 
-def create_wide_objective(dense: Objective, structure: WideStructure) -> WideObjective:
-    """An estimated strength of a wide term is 1 until `initialize_strengths` replaces it."""
+def create_wide_objective(
+    dense: Objective, structure: WideStructure, saved: Mapping[str, Sequence[float]]
+) -> WideObjective:
+    """A wide term's estimated strength is the `saved` one, or else 1 for `initialize_strengths`."""
     strengths = [group.strength for group in dense.penalty.groups] if dense.penalty else []
-    given = (item.term.credibility for item in structure.terms if item.prior)
-    strengths += [value if isinstance(value, float | int) else 1.0 for value in given]
+    for term in (item.term for item in structure.terms if item.prior):
+        given = term.credibility
+        strengths.append(
+            given if isinstance(given, float | int) else (saved.get(term.name) or [1.0])[0]
+        )
     return WideObjective(dense, structure, np.array(strengths, np.float64))

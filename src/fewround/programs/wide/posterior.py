@@ -24,7 +24,15 @@ class Posterior:
     @cached_property
     def dense_covariance(self) -> FloatArray:
         """Of the coefficients, at unit dispersion and without `corrections`."""
-        return transform_symmetric(self.curvature.dense_inverse, self.objective.dense.transform.T)
+        transform, root = (
+            self.objective.dense.transform,
+            self.objective.alias_terms.coefficient_root,
+        )
+        return transform_symmetric(self.curvature.dense_inverse, transform.T) + root @ root.T
+
+    @property
+    def log_determinant(self) -> float:
+        return self.curvature.log_determinant - self.objective.alias_terms.log_determinant
 
     @property
     def dense_variances(self) -> FloatArray:

@@ -15,11 +15,11 @@ from msgspec import structs
 
 from fewround.errors import RefusalError
 from fewround.model.design.design import Design
-from fewround.model.design.frozen_effects import freeze_design
 from fewround.model.design.penalty import create_penalty, is_penalized
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.design.wide_terms import convert_to_coefficients, has_wide_terms, split_design
 from fewround.model.families.families import get_family
+from fewround.model.frozen_effects import freeze_design
 from fewround.passes.inference.dense_derivatives import check_family_is_supported
 from fewround.passes.wide.dense_products import DenseProducts, DenseProductsRequest
 from fewround.passes.wide.level_sums import Border
@@ -113,6 +113,8 @@ def _recompute_wide_fit(
         variances = (yield from Probes(posterior, information).compute_variances()).coefficients
     else:
         variances = compute_variances(posterior, information, 0.0).coefficients
+    alias_root = posterior.objective.alias_terms.coefficient_root
+    variances[: structure.dense_count] += np.square(alias_root).sum(axis=1)
     errors[structure.design_indices] = np.maximum(np.sqrt(dispersion * variances), 1e-150)
     changes = convert_to_coefficients(design, structure.convert_to_design(step))
     drifts = np.abs(changes) / errors
@@ -147,9 +149,8 @@ def _load_objective(
     dense = create_objective(split.dense, get_family(design.specification), totals)
     dense = replace(dense, penalty=create_penalty(dense.design, dense.transform, 1.0))
     structure = yield from bind_structure(split, dense.bounds.constant)
-    objective = create_wide_objective(dense, structure)
-    names = [group.term for group in objective.dense_groups]
-    names += [item.term.name for item, _ in objective.shrunk_terms]
+    objective = create_wide_objective(dense, structure, {})
+    names = objective.strength_names
     values = [value for name in dict.fromkeys(names) for value in strengths.get(name, ())]
     if len(values) != len(names):
         raise refuse_penalty("it has other terms")
@@ -162,7 +163,9 @@ def _sum_curvature(
     border = Border(is_expected=is_expected, is_precise=True, cells=objective.structure.cells)
     try:
         if information := (yield from sum_information(objective.structure, estimate, border)):
-            return create_posterior(objective, information), information
+            return create_posterior(
+                objective.scale_aliases(information.dense), information
+            ), information
     except SingularMatrixError:
         pass
     raise RefusalError(

@@ -12,7 +12,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from msgspec import structs
 
-from fewround.errors import RefusalError, abbreviate_names
+from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_ROUND_COUNT
 from fewround.model.matrices import EPSILON
 from fewround.passes.wide.level_sums import FULL_MANTISSA_BITS, Border
@@ -26,6 +26,8 @@ from fewround.programs.newton.driver import (
     run_newton,
 )
 from fewround.programs.newton.rounding import count_roundings
+from fewround.programs.newton.rounds import Doubts
+from fewround.programs.newton.separation import check_step_separation
 from fewround.programs.wide.accuracy import (
     Variances,
     WideSolution,
@@ -38,22 +40,29 @@ from fewround.programs.wide.certificate import (
     bound_matrix_rounding,
     certify_estimate,
     create_minorant,
+    measure_dense_rows,
 )
-from fewround.programs.wide.curvature import DependentColumnsError
 from fewround.programs.wide.exact_strengths import ExactSteps
-from fewround.programs.wide.hubs import create_connection_refusal, find_hub_minorant
+from fewround.programs.wide.hubs import find_hub_minorant
 from fewround.programs.wide.information import Information
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective
 from fewround.programs.wide.posterior import Posterior, create_posterior
 from fewround.programs.wide.probes import Probes
+from fewround.programs.wide.refusals import (
+    FinalState,
+    explain_missing_certificate,
+    explain_singular_matrix,
+)
 from fewround.programs.wide.steps import (
+    StepLimit,
+    StrengthDamping,
     adjust_step,
     combine_history,
     compute_one_way_step,
     initialize_strengths,
 )
-from fewround.programs.wide.strengths import LinearModel, estimate_strengths
+from fewround.programs.wide.strengths import LinearModel, estimate_strengths, find_higher_maximum
 from fewround.programs.wide.sums import WideSums, run_round, sum_information
 from fewround.protocol.aggregate import NO_SUMS, FloatArray
 from fewround.protocol.exchange import Steps
@@ -62,7 +71,8 @@ _START_DEVIANCE_RATIO = 1.5  # as in `newton.rounds`
 _EXACT_FIT_DEVIANCE = 1e-10  # relative; it only chooses the text of a refusal
 _HISTORY_LENGTH = 20
 _STATIONARY_LOG_CHANGE = 2e-3  # of a strength between rounds, as in `newton.strengths`
-_SEARCH_COUNT = 8  # after so many rounds with new strengths, each doubles that limit
+# Other starts are tried again after this change of a log strength, until so many have gained.
+_RESTART_LOG_CHANGE, _MAXIMUM_RESTART_COUNT = 0.2, 4
 # Two factors take exact steps if their degrees of freedom exceed this share of the rows, or after
 # so many steps of the completion. Either only saves rounds: exact traces check all strengths.
 _SPARSE_SHARE, _COMPLETED_STEP_COUNT = 0.01, 14
@@ -72,6 +82,8 @@ _EXACT_FRESH_CHANGE = 1e-3  # replaces `_FRESH_CHANGE`: a weak factor's criterio
 # border beyond the last is replaced.
 _FRESH_CHANGE, _SETTLED_CHANGE, _LINEAR_CHANGE, _STALE_CHANGE = 0.012, 0.05, 0.5, 2.0
 _SLOW_DECREASE_RATIO = 0.1
+_SEPARATION_STEP_COUNTS = (12, 24, 48)  # a fit that has not ended by then is tested for separation
+_MEASURED_STALL_COUNT = 2  # after so many stalled rounds, the proof measures the actual rows
 _SMALL_BORDER_SIZE = 2**18  # a smaller border is cheap enough for every round
 # Of a border that is not small, with two factors: 4 bytes of each sum. See journal/wide-factors.md.
 _MANTISSA_BITS = 20
@@ -101,9 +113,17 @@ WideIteration = BaseIteration[WideObjective, WideStep]
 
 
 def run_wide_rounds(
-    objective: WideObjective, estimate: FloatArray, null_deviance: float, tolerance: float
+    objective: WideObjective,
+    estimate: FloatArray,
+    null_deviance: float,
+    tolerance: float,
+    has_strengths: bool,
+    doubts: Doubts,
 ) -> Steps[tuple[WideSolution, list[RoundOutcome]]]:
-    """Iterate from any `estimate` to a certified solution."""
+    """Iterate from any `estimate` to a certified solution.
+
+    Unless `has_strengths`, the first round replaces the estimated strengths of the wide terms.
+    """
 
     def assess_step(_: WideIteration, step: WideStep) -> Verdict:
         if step.solution is None or math.isinf(step.solution.drift_bound):
@@ -114,7 +134,7 @@ def run_wide_rounds(
     while True:
         iteration: WideIteration = BaseIteration(objective, estimate, rounds=rounds)
         iteration.deviance_limit = _START_DEVIANCE_RATIO * null_deviance
-        source, error = _WideSource(objective, tolerance), None
+        source, error = _WideSource(objective, tolerance, has_strengths, doubts), None
         try:
             yield from run_newton(source, [iteration], assess_step, MAXIMUM_ROUND_COUNT)
         except SingularMatrixError as singular:
@@ -124,13 +144,18 @@ def run_wide_rounds(
             return (yield from source.correct_variances(iteration.step.solution)), rounds
         null_estimate = objective.compute_null_estimate()
         if error is None or np.array_equal(estimate, null_estimate):
-            raise _explain_failure(iteration, error, source.has_curvature, null_deviance)
+            if iteration.step is not None:
+                yield from source.check_separation(iteration.step)
+            raise source.explain_failure(iteration, error, null_deviance)
         estimate = null_estimate  # a start can saturate rows that the pooled fit does not
 
 
 class _WideSource(StepSource[WideIteration, WideStep]):
-    def __init__(self, objective: WideObjective, tolerance: float) -> None:
-        structure = objective.structure
+    def __init__(
+        self, objective: WideObjective, tolerance: float, has_strengths: bool, doubts: Doubts
+    ) -> None:
+        self._doubts = doubts
+        structure, self._has_initial_strengths = objective.structure, has_strengths
         self._tolerance, self._is_crossed = tolerance, len(structure.blocks) == 2
         self._is_small = (
             structure.blocks[-1].levels.stop * structure.dense_count <= _SMALL_BORDER_SIZE
@@ -138,8 +163,10 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         self._history: deque[tuple[FloatArray, FloatArray]] = deque(maxlen=_HISTORY_LENGTH)
         self._decreases: list[float] = []
         self._cells = structure.cells
-        self._is_precise = self._has_new_strengths = False
-        self._search_count = self._step_count = 0
+        self._is_precise = self._has_new_strengths = self._measures_rows = False
+        self._restart_count = self._step_count = 0
+        self._restarted_logs: FloatArray | None = None  # at the last search from other starts
+        self._damping, self._step_limit = StrengthDamping(_STATIONARY_LOG_CHANGE), StepLimit()
         self._exact_steps, self._takes_exact_steps = ExactSteps(), False
         self._information: Information | None = None  # the last border, and the expected one
         self._expected: Information | None = None
@@ -150,9 +177,27 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         self._hub_minorant: Minorant | None = None
         self._variances: tuple[Variances, Variances] | None = None
 
-    @property
-    def has_curvature(self) -> bool:
-        return self._posterior is not None
+    def check_separation(self, step: WideStep) -> Steps[None]:
+        """Refuse the fit if the dense terms separate the rows."""
+        if self._doubts.can_be_separated:
+            dense, count = step.objective.dense, step.objective.structure.dense_count
+            yield from check_step_separation(dense, step.estimate[:count], step.step[:count], True)
+
+    def explain_failure(
+        self, iteration: WideIteration, error: SingularMatrixError | None, null_deviance: float
+    ) -> RefusalError:
+        objective = iteration.objective
+        if error and self._posterior is None:
+            return explain_singular_matrix(objective.structure, error)
+        step = iteration.step
+        state = FinalState(
+            round_count=len(iteration.rounds),
+            step=step.step if step else None,
+            is_exact_fit=bool(step and step.sums.deviance <= _EXACT_FIT_DEVIANCE * null_deviance),
+            has_new_strengths=self._has_new_strengths,
+            drift_bound=step.solution.drift_bound if step and step.solution else math.inf,
+        )
+        return explain_missing_certificate(objective, state, self._tolerance)
 
     def compute_sums(self, iterations: Sequence[WideIteration]) -> Steps[list[WideSums | None]]:
         (iteration,) = iterations
@@ -184,9 +229,13 @@ class _WideSource(StepSource[WideIteration, WideStep]):
 
     def compute_step(self, iteration: WideIteration, sums: WideSums) -> Steps[WideStep]:
         objective = iteration.objective
+        if iteration.step and self._step_count in _SEPARATION_STEP_COUNTS:
+            yield from self.check_separation(iteration.step)
+        self._measures_rows |= iteration.stalled_count >= _MEASURED_STALL_COUNT
         if iteration.step is None:
             levels = sums.level_scores, sums.level_weights
-            objective = initialize_strengths(objective, sums.estimate, *levels, sums.pearson)
+            if not self._has_initial_strengths:
+                objective = initialize_strengths(objective, sums.estimate, *levels, sums.pearson)
             if sums.information is None:
                 step = compute_one_way_step(objective, *levels)
                 return WideStep(objective, sums, step, float(sums.gradient @ step))
@@ -194,7 +243,8 @@ class _WideSource(StepSource[WideIteration, WideStep]):
             yield from self._replace_information(objective, sums.information)
         assert self._information is not None and self._posterior is not None
         self._step_count += 1
-        self._takes_exact_steps |= self._is_crossed and self._step_count > _COMPLETED_STEP_COUNT
+        if self._is_crossed and self._step_count > _COMPLETED_STEP_COUNT:
+            self._start_exact_steps()
         if self._takes_exact_steps:
             model = yield from self._exact_steps.solve_model(self._get_probes(), sums)
         else:
@@ -217,11 +267,13 @@ class _WideSource(StepSource[WideIteration, WideStep]):
             solution = yield from self._correct_traces(solution, model)
         step = model.find_minimum(posterior) - sums.estimate
         step = adjust_step(objective, self._information, residual, step)
+        step = self._step_limit.shorten_step(objective, sums.estimate, step)
         return WideStep(objective, sums, step, decrease, solution)
 
     def _replace_information(
         self, objective: WideObjective, information: Information
     ) -> Steps[None]:
+        objective = objective.scale_aliases(information.dense)
         try:
             curvature = information.create_curvature(objective)
         except SingularMatrixError:
@@ -239,12 +291,19 @@ class _WideSource(StepSource[WideIteration, WideStep]):
             information.heavy.keys if information.heavy else NO_SUMS,
         )
         self._replace_posterior(posterior := Posterior(objective, curvature))
-        self._takes_exact_steps |= self._is_crossed and (
-            posterior.degrees_of_freedom > _SPARSE_SHARE * objective.dense.totals.observation_count
-        )
+        row_count = objective.dense.totals.observation_count
+        if self._is_crossed and posterior.degrees_of_freedom > _SPARSE_SHARE * row_count:
+            self._start_exact_steps()
         self._has_new_strengths = bool(objective.is_estimated.any())
         if not self._is_crossed:  # the step is exact
             self._history.clear()
+
+    def _start_exact_steps(self) -> None:
+        """The strengths that the completion has given are no longer final."""
+        if not self._takes_exact_steps and self._posterior:
+            self._takes_exact_steps = True
+            self._has_new_strengths = bool(self._posterior.objective.is_estimated.any())
+            self._damping = StrengthDamping(_STATIONARY_LOG_CHANGE)
 
     def _replace_posterior(self, posterior: Posterior) -> None:
         if self._posterior and self._posterior.objective is not posterior.objective:
@@ -272,22 +331,38 @@ class _WideSource(StepSource[WideIteration, WideStep]):
     ) -> Steps[None]:
         """Keep the present strengths, until the next border, if the search hardly moves them."""
         objective, limit = posterior.objective, _STATIONARY_LOG_CHANGE
-        if not model.is_valid(posterior):
+        if not model.is_valid(posterior, information):
             return
+        found = None
         if self._takes_exact_steps:
             changes = yield from self._exact_steps.compute_changes(self._get_probes(), model, limit)
-            self._has_new_strengths = changes is None or bool(changes.any())
-            if changes is not None and changes.any():
-                objective = objective.replace_strengths(objective.strengths * np.exp(changes))
-                self._replace_posterior(create_posterior(objective, information))
-            return
-        found = estimate_strengths(posterior, information, model)
-        changes = np.log(found.objective.strengths / objective.strengths)
-        limit *= 2 ** max(self._search_count - _SEARCH_COUNT, 0)
-        self._has_new_strengths = bool(np.abs(changes).max() > limit)
-        if self._has_new_strengths:
-            self._search_count += 1
+            if changes is None:
+                return
+        else:
+            found = estimate_strengths(posterior, information, model)
+            changes = np.log(found.objective.strengths / objective.strengths)
+        if np.abs(changes).max() <= limit:
+            found = self._restart_search(posterior, information, model)
+        elif ((damped := self._damping.damp_changes(changes)) != changes).any() or not found:
+            objective = objective.replace_strengths(objective.strengths * np.exp(damped))
+            found = create_posterior(objective, information)
+        self._has_new_strengths = found is not None
+        if found:
             self._replace_posterior(found)
+
+    def _restart_search(
+        self, posterior: Posterior, information: Information, model: LinearModel
+    ) -> Posterior | None:
+        """Return the posterior at a higher maximum than the present, stationary strengths."""
+        logs, earlier = np.log(posterior.objective.strengths), self._restarted_logs
+        is_known = earlier is not None and np.abs(logs - earlier).max() < _RESTART_LOG_CHANGE
+        if is_known or self._restart_count == _MAXIMUM_RESTART_COUNT:
+            return None
+        self._restarted_logs = logs
+        if found := find_higher_maximum(posterior, information, model):
+            self._restart_count += 1
+            self._damping = StrengthDamping(_STATIONARY_LOG_CHANGE)
+        return found
 
     def _correct_traces(
         self, solution: WideSolution, model: LinearModel
@@ -297,7 +372,7 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         if posterior.objective.is_estimated.any() and not self._takes_exact_steps:
             limit = 2 * _STATIONARY_LOG_CHANGE
             if not (yield from self._exact_steps.is_stationary(probes, posterior, model, limit)):
-                self._takes_exact_steps = self._has_new_strengths = True
+                self._start_exact_steps()
                 return None
         if len(posterior.objective.strengths):
             yield from probes.draw_pairs(self._exact_steps.pair_count)
@@ -331,6 +406,12 @@ class _WideSource(StepSource[WideIteration, WideStep]):
                 minorant = self._hub_minorant = yield from find_hub_minorant(
                     objective, sums.estimate
                 )
+        if self._measures_rows and math.isinf(minorant.dense_row_norm):
+            minorant = yield from measure_dense_rows(objective, minorant)
+            if minorant.kind == "hubs":
+                self._hub_minorant = minorant
+            else:
+                self._minorant = minorant
         certificate = certify_estimate(objective, minorant, sums, information.total_weight)
         if certificate is None:
             return None
@@ -383,45 +464,3 @@ class _WideSource(StepSource[WideIteration, WideStep]):
 def _describe_variances(posterior: Posterior, information: Information) -> Variances:
     rounding = bound_matrix_rounding(posterior.objective, information, posterior.curvature)
     return compute_variances(posterior, information, rounding)
-
-
-def _explain_failure(
-    iteration: WideIteration,
-    error: SingularMatrixError | None,
-    had_curvature: bool,
-    null_deviance: float,
-) -> RefusalError:
-    """A matrix that is singular at the first border is aliased. A later one has saturated rows."""
-    structure, step = iteration.objective.structure, iteration.step
-    factors = " and ".join(block.factor.name for block in structure.blocks)
-    if isinstance(error, DependentColumnsError) and not had_curvature:
-        values, vectors = np.linalg.eigh(error.matrix)
-        loadings = np.linalg.norm(vectors[:, values <= max(values[0], 1e-10)], axis=1)
-        names = [structure.split.dense.parameter_names[i] for i in np.flatnonzero(loadings > 1e-3)]
-        message = (
-            f"The levels of {factors} determine a combination of {abbreviate_names(names)}, so the"
-            " coefficients are not identified. Shrink the wide factor with credibility=auto, or"
-            " remove those terms."
-        )
-        return RefusalError("aliasing", message, names)
-    if error and not had_curvature:
-        return create_connection_refusal(structure.blocks)
-    names = []
-    if step is not None and (sizes := np.abs(step.step)).max() > 0.1:
-        indices = structure.design_indices[np.flatnonzero(sizes > sizes.max() / 2)[:100]]
-        names = [structure.split.design.parameter_names[index] for index in indices]
-    remedy = "Raise the tolerance."
-    if unshrunk := [item.term.name for item in structure.terms if item.prior is None]:
-        remedy = f"Raise the tolerance, or shrink {' and '.join(unshrunk)} with credibility=auto."
-    if step is not None and step.sums.deviance <= _EXACT_FIT_DEVIANCE * null_deviance:
-        remedy = (
-            "The terms determine the response exactly, so there is no dispersion to estimate."
-            " Remove any term that was computed from the response."
-        )
-    elif names:
-        remedy = (
-            f"The estimates of {abbreviate_names(names)} keep moving, as under separation. Shrink"
-            " those terms with credibility=auto, or remove them."
-        )
-    message = f"The fit has no certificate after {len(iteration.rounds)} rounds. {remedy}"
-    return RefusalError("not_converged", message, names)

@@ -15,7 +15,8 @@ _PSEUDO_EVENT_COUNT = 0.5  # added to a level's actual and expected events in th
 _SMALLEST_VARIANCE_SHARE = 0.05  # of a level's sampling variance, for an initial strength
 _LEVEL_SHIFT_LIMIT = 5.0
 _PLAIN_CHANGE = 0.1  # a step that changes no predictor by more is taken as it is
-_LARGEST_CHANGE = 40.0
+_LARGEST_CHANGE, _LIMIT_GROWTH = 40.0, 4.0
+_SMALLEST_SECANT, _GAIN_GROWTH = 0.25, 1.3
 
 
 def _compute_exact_shifts(objective: WideObjective, shifts: FloatArray) -> FloatArray:
@@ -115,25 +116,60 @@ def combine_history(
 def adjust_step(
     objective: WideObjective, information: Information, residual: FloatArray, step: FloatArray
 ) -> FloatArray:
-    """Return a Newton step corrected for the curvature in each level, and limited in size.
+    """Return a Newton step corrected for the curvature in each level.
 
     The correction is dropped if the penalized score `residual` shows that it would ascend.
     """
     if objective.bound_change(step) <= _PLAIN_CHANGE:
         return step
     structure, adjusted = objective.structure, step.copy()
+    products = residual - objective.multiply_penalty(step)  # of the information and the step
     for block, sums in zip(structure.blocks, information.blocks, strict=True):
         item, weights = block.terms[0], sums.gram.diagonal()
         own = slice(len(item.design_indices))
-        totals = sums.gram @ step[block.parameters] + sums.border @ step[: structure.dense_count]
         if not (weights := weights[own]).any():
             continue
-        shifts = totals[own] / np.where(weights > 0, weights, np.inf)
+        shifts = products[item.parameters] / np.where(weights > 0, weights, np.inf)
         corrections = _compute_exact_shifts(objective, shifts) - shifts
         mean = weights @ corrections / weights.sum()
         penalties = objective.create_block_penalty(block).diagonal()[own]
         adjusted[item.parameters] += (corrections - mean) * weights / (weights + penalties)
         adjusted[0] += mean * (block is structure.blocks[0])
     adjusted = structure.center_graphs(adjusted)
-    adjusted = adjusted if residual @ adjusted > 0 else step
-    return adjusted * (_LARGEST_CHANGE / max(objective.bound_change(adjusted), _LARGEST_CHANGE))
+    return adjusted if residual @ adjusted > 0 else step
+
+
+class StepLimit:
+    """Limits the bound on a step's change of any row. That bound may be loose, so it can grow."""
+
+    def __init__(self) -> None:
+        self._limit = _LARGEST_CHANGE
+        self._shortened_end: FloatArray | None = None
+
+    def shorten_step(
+        self, objective: WideObjective, estimate: FloatArray, step: FloatArray
+    ) -> FloatArray:
+        """`estimate` is the end of the last step, unless that was an overshoot."""
+        is_accepted = self._shortened_end is not None and (self._shortened_end == estimate).all()
+        self._limit = _LIMIT_GROWTH * self._limit if is_accepted else _LARGEST_CHANGE
+        self._shortened_end = None
+        if (change := objective.bound_change(step)) > self._limit:
+            step = step * (self._limit / change)
+            self._shortened_end = estimate + step
+        return step
+
+
+class StrengthDamping:
+    """Shortens the steps of each log strength that reverses, so that no cycle persists."""
+
+    def __init__(self, tolerance: float) -> None:
+        self._tolerance = tolerance
+        self._gains, self._previous = np.ones(1), np.zeros(1)
+
+    def damp_changes(self, changes: FloatArray) -> FloatArray:
+        material = changes * (np.abs(changes) > self._tolerance)
+        is_reversed, sizes = material * self._previous < 0, np.abs(self._previous)
+        secants = sizes / np.where(is_reversed, sizes + np.abs(material), 1.0)
+        factors = np.where(is_reversed, np.maximum(secants, _SMALLEST_SECANT), _GAIN_GROWTH)
+        self._gains, self._previous = np.minimum(self._gains * factors, 1.0), material
+        return np.asarray(self._gains * changes)

@@ -5,7 +5,10 @@ the average information, which needs only solutions instead of products of spars
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import compress
+from typing import Any
 
 import numpy as np
 
@@ -17,11 +20,18 @@ from fewround.programs.wide.information import Information
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective
 from fewround.programs.wide.posterior import Posterior, create_posterior
+from fewround.programs.wide.refusals import create_strength_refusal
+from fewround.programs.wide.structure import Block
 from fewround.protocol.aggregate import FloatArray
 
-_STRENGTH_RANGE = (1e-8, 1e5)  # as multiples of the mean information of a term's coefficients
+_STRENGTH_RANGE = (1e-12, 1e5)  # as multiples of the mean information of a term's coefficients
 _DENSE_STRENGTH_RANGE = (1e-13, 1e5)  # a smooth's mean is that of its smoothest curve
-_MODELLED_CHANGE = 10.0  # of a row's log information
+# Of the log information: a bound for all rows, and the root mean square.
+_MODELLED_CHANGE, _MODELLED_MEAN_CHANGE = 10.0, 0.3
+# As multiples of that mean information: those that shrink almost nothing, unless they are singular.
+_WEAK_STRENGTHS = (1e-10, 1e-8, 1e-6, 1e-3)
+_MAXIMUM_GRADIENT_SHARE = 0.05  # of a term's degrees of freedom; about the log strength's error
+_HIGHER_MAXIMUM_MARGIN = 0.01  # of the criterion
 _SCORED_LOG_STEP_RANGE, _NEAR_LOG_STEP = (-3.0, 5.0), 0.05
 _ALTERNATION_LIMIT = 20
 _MAXIMUM_GAIN, _MAXIMUM_LOG_STEP = 5.0, 0.5  # of one extrapolation of the log dispersion
@@ -44,10 +54,18 @@ class LinearModel:
         residual = self.score - posterior.objective.multiply_penalty(self.origin)
         return self.origin + posterior.curvature.solve(residual)
 
-    def is_valid(self, posterior: Posterior) -> bool:
-        """Return whether the minimum is so near that the model says something about strengths."""
-        step = self.find_minimum(posterior) - self.estimate
-        return posterior.objective.bound_change(step) <= _MODELLED_CHANGE
+    def is_valid(self, posterior: Posterior, information: Information) -> bool:
+        """Return whether the minimum is so near that the model says something about strengths.
+
+        The bound alone is too loose if terms cancel, as levels and their uncentred slopes do.
+        """
+        objective, point = posterior.objective, self.find_minimum(posterior)
+        step = point - self.estimate
+        square = abs(float((self.gradient - objective.multiply_penalty(point)) @ step))
+        change = objective.dense.family.curvature_rate * math.sqrt(
+            square / information.total_weight
+        )
+        return change <= _MODELLED_MEAN_CHANGE or objective.bound_change(step) <= _MODELLED_CHANGE
 
     def estimate_dispersion(self, posterior: Posterior) -> float:
         """Return the dispersion for the strengths of `posterior`, at its minimum."""
@@ -75,7 +93,7 @@ def estimate_strengths(
 ) -> Posterior:
     """Return the posterior at the nearest maximum, or as far toward it as `model` is valid."""
     found, objective = _maximize_likelihood(posterior, information, model), posterior.objective
-    while not model.is_valid(found):
+    while not model.is_valid(found, information):
         ratios = np.sqrt(found.objective.strengths / objective.strengths)
         found = create_posterior(
             objective.replace_strengths(objective.strengths * ratios), information
@@ -83,6 +101,41 @@ def estimate_strengths(
         if np.abs(np.log(ratios)).max() < _MINIMUM_LOG_STEP:
             break
     return found
+
+
+def find_higher_maximum(
+    posterior: Posterior, information: Information, model: LinearModel
+) -> Posterior | None:
+    """Return the posterior at a higher maximum than the nearest, if another start reaches one.
+
+    Each search keeps the effects of the other factor. The completion depends on the dense
+    strengths, so it cannot compare distant ones.
+    """
+    objective, dispersion = posterior.objective, model.estimate_dispersion(posterior)
+    for block in objective.structure.blocks if dispersion > 0 else ():
+        if objective.mark_estimated_strengths(block).any():
+            initial = Posterior(objective, information.complete_blocks(objective, block))
+            likelihood = _Likelihood(initial, information, model, dispersion, block)
+            if found := likelihood.find_higher_posterior():
+                return create_posterior(found.objective, information)
+    return None
+
+
+def check_stationary_strengths(
+    posterior: Posterior, information: Information, estimate: FloatArray, dispersion: float
+) -> None:
+    """Refuse final strengths at which a limit or a singular matrix has stopped the search."""
+    objective = posterior.objective
+    degrees_of_freedom = objective.ranks - posterior.traces
+    squares = estimate @ multiply_each_penalty(objective, estimate) / dispersion
+    shares = (squares - degrees_of_freedom) / np.maximum(degrees_of_freedom, 1.0)
+    has_no_variance = (
+        np.log(objective.strengths) > list_log_limits(objective, information)[:, 1] - 1
+    )
+    errors = np.where(has_no_variance, shares, np.abs(shares)) * objective.is_estimated
+    is_moving = (errors > _MAXIMUM_GRADIENT_SHARE).tolist()
+    if names := list(dict.fromkeys(compress(objective.strength_names, is_moving))):
+        raise create_strength_refusal(names)
 
 
 def _maximize_likelihood(
@@ -111,12 +164,20 @@ class _Likelihood(StrengthSearch):
     _log_step_tolerance = 1e-3  # half of a stationary change; a trial factorizes the levels
 
     def __init__(
-        self, posterior: Posterior, information: Information, model: LinearModel, dispersion: float
+        self,
+        posterior: Posterior,
+        information: Information,
+        model: LinearModel,
+        dispersion: float,
+        block: Block | None = None,
     ) -> None:
+        """With `block`, the effects and the strengths of the other factor are constants."""
         self._initial = self._latest = posterior
         self._information, self._model, self._dispersion = information, model, dispersion
-        self._is_estimated = posterior.objective.is_estimated
-        self._limits = list_log_limits(posterior.objective, information).T
+        objective, self._block = posterior.objective, block
+        self._is_estimated = objective.mark_estimated_strengths(block)
+        limits = list_log_limits(objective, information).T
+        self._limits = np.where(self._is_estimated, limits, np.log(objective.strengths))
         self._scored_logs: dict[bytes, FloatArray] = {}  # by the logs from which a step starts
         lower, upper = self._limits[:, self._is_estimated]
         super().__init__(lower, upper, np.ones(len(lower), np.bool_))
@@ -124,6 +185,20 @@ class _Likelihood(StrengthSearch):
     def find_posterior(self) -> Posterior:
         criterion = self.find_local_maximum(self._get_logs(self._initial))
         return self._initial if criterion is None else self._create_posterior(criterion.logs)
+
+    def find_higher_posterior(self) -> Posterior | None:
+        if (nearest := self.find_local_maximum(self._get_logs(self._initial))) is None:
+            return None
+        objective = self._initial.objective
+        logs = _average_information(objective, self._information, np.median)
+        is_smooth = objective.is_smooth
+        starts = (np.where(is_smooth, logs, logs + math.log(x)) for x in _WEAK_STRENGTHS)
+        starts = (start[self._is_estimated] for start in starts)
+        if (start := next((x for x in starts if self._evaluate_likelihood(x)), None)) is None:
+            return None
+        best = self.find_highest_maximum(nearest, start, is_smooth[self._is_estimated])
+        is_higher = best.value < nearest.value - _HIGHER_MAXIMUM_MARGIN
+        return self._create_posterior(best.logs) if is_higher else None
 
     def _get_logs(self, posterior: Posterior) -> FloatArray:
         return np.log(posterior.objective.strengths[self._is_estimated])
@@ -135,7 +210,12 @@ class _Likelihood(StrengthSearch):
         strengths = self._initial.objective.strengths.copy()
         strengths[self._is_estimated] = np.exp(logs)
         objective = self._initial.objective.replace_strengths(strengths)
-        self._latest = create_posterior(objective, self._information)
+        if self._block is None:
+            self._latest = create_posterior(objective, self._information)
+        else:
+            self._latest = Posterior(
+                objective, self._information.complete_blocks(objective, self._block)
+            )
         return self._latest
 
     def _take_step(self, criterion: Criterion) -> Criterion | None:
@@ -157,6 +237,7 @@ class _Likelihood(StrengthSearch):
         point = model.find_minimum(posterior)
         parts = multiply_each_penalty(objective, point)
         squares, overlaps = point @ parts, parts.T @ posterior.curvature.solve(parts)
+        overlaps += objective.compute_alias_overlaps(parts)
         gradient, hessian = differentiate_criterion(posterior, squares, overlaps, self._dispersion)
         limits = np.clip(self._limits - np.log(objective.strengths), *_SCORED_LOG_STEP_RANGE)
         scoring = FisherScoring(objective, point, squares, overlaps, limits)
@@ -167,11 +248,12 @@ class _Likelihood(StrengthSearch):
         wide = slice(len(objective.dense_groups), None)
         prior = np.log(totals[totals > 0]).sum()
         prior += np.log(objective.strengths[wide]) @ objective.ranks[wide]
-        value = deviance / self._dispersion + posterior.curvature.log_determinant - prior
+        value = deviance / self._dispersion + posterior.log_determinant - prior
         chosen = self._is_estimated
-        return Criterion(
-            logs, float(value), gradient[chosen], hessian[np.ix_(chosen, chosen)], logs
-        )
+        degrees_of_freedom = np.maximum(objective.ranks - posterior.traces, 1e-9)
+        ratios = self._dispersion * degrees_of_freedom / np.maximum(squares, 1e-100)
+        derivatives = gradient[chosen], hessian[np.ix_(chosen, chosen)]
+        return Criterion(logs, float(value), *derivatives, logs + np.log(ratios[chosen]))
 
 
 def differentiate_criterion(
@@ -208,15 +290,22 @@ def multiply_each_penalty(objective: WideObjective, point: FloatArray) -> FloatA
 
 def list_log_limits(objective: WideObjective, information: Information) -> FloatArray:
     """Return the lower and the upper limit of each log strength."""
+    ranges = [_DENSE_STRENGTH_RANGE] * len(objective.dense_groups)
+    for item, prior in objective.shrunk_terms:
+        # A graph's smoothest effects have a penalty of about 1 / size.
+        factor = 1 if prior.centered is None else math.sqrt(len(item.design_indices))
+        ranges.append((_STRENGTH_RANGE[0], _STRENGTH_RANGE[1] * factor))
+    return np.asarray(np.log(ranges) + _average_information(objective, information)[:, None])
+
+
+def _average_information(
+    objective: WideObjective,
+    information: Information,
+    average: Callable[[FloatArray], Any] = np.mean,
+) -> FloatArray:
+    """Return the log information of each strength's coefficients, per unit of their weights."""
     inverse = invert_nearly_diagonal(objective.dense.transform)
     dense = np.maximum(transform_symmetric(information.dense, inverse).diagonal(), 1e-250)
-    limits = [
-        np.multiply(_DENSE_STRENGTH_RANGE, (dense[group.indices] / group.weights).mean())
-        for group in objective.dense_groups
-    ]
-    for item, prior in objective.shrunk_terms:
-        size = len(item.design_indices)
-        # A graph's smoothest effects have a penalty of about 1 / size.
-        upper = _STRENGTH_RANGE[1] * (1 if prior.centered is None else math.sqrt(size))
-        limits.append(np.multiply((_STRENGTH_RANGE[0], upper), information.total_weight / size))
-    return np.log(limits)
+    averages = [average(dense[group.indices] / group.weights) for group in objective.dense_groups]
+    sizes = (len(item.design_indices) for item, _ in objective.shrunk_terms)
+    return np.log([*averages, *(information.total_weight / size for size in sizes)])
