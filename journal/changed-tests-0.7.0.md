@@ -22,4 +22,7 @@ A test may change only as far as a changed rule requires. Each entry names the t
 
 ## Wide factors
 
+- `test_refit_in_which_every_graph_label_is_new_is_verified` lost its xfail mark.
+- `support/portfolios.py` passes a start as a `SavedFit`, as the product does, and no longer as a whole result. No expectation changed.
+
 ## Memory

@@ -6,13 +6,6 @@ from typing import NamedTuple
 import numpy as np
 import pandas as pd
 
-from fewround import Fit
-from fewround.programs.jobs import create_program
-from fewround.protocol.api import RefitSubmission
-from fewround.protocol.saved_fits import extract_saved_fit
-from tests.support.fits import complete_document
-from tests.support.rows import run_program
-
 DENSE_TERMS = (
     "year",
     "C(brand, credibility=auto)",
@@ -79,12 +72,6 @@ def draw_nested_model(seed):
     generator = np.random.default_rng([seed, 1])
     response, terms = generator.choice(list(RESPONSES)), generator.choice(DENSE_TERMS)
     return create_nested_model(draw_nested_rows(seed), response, terms, generator.random() < 0.3)
-
-
-def refit_on_sources(fit, sources, exchanges=None):
-    saved = extract_saved_fit(fit.result)
-    program = create_program(RefitSubmission(dataset="frame", fit=saved), {"fit": saved}, None)
-    return Fit(complete_document(run_program(program, sources, exchanges)))
 
 
 def _align_coefficients(first, second, field):

@@ -99,3 +99,22 @@ def test_small_gamma_dispersion_gives_the_gaussian_estimate(shape):
     frame = pd.DataFrame({"level": level, "y": generator.gamma(shape, means / shape)})
     expected = estimate_standard_deviation(frame.assign(y=np.log(frame.y)), family="gaussian")
     assert estimate_standard_deviation(frame, **GAMMA) == pytest.approx(expected, rel=0.03)
+
+
+def test_gaussian_strength_beside_a_stated_one_maximizes_reml():
+    generator = np.random.default_rng(0)
+    brand, region = generator.integers(0, (15, 40), (2000, 2)).T
+    cost = generator.normal(0, 0.1, 15)[brand] + generator.normal(0, 1, 40)[region]
+    cost += generator.normal(0, 0.5, 2000)
+    rows = pd.DataFrame({"brand": brand, "region": region, "cost": cost})
+    formula = "cost ~ C(brand, credibility=auto) + C(region, credibility=20)"
+    strength = fewround.fit(rows, formula, family="gaussian").result.penalty.credibility[0].strength
+    columns = np.column_stack([np.ones(2000), np.eye(15)[brand], np.eye(40)[region]])
+
+    def compute_criterion(strength):
+        matrix = columns.T @ columns + np.diag([0] + [strength] * 15 + [20] * 40)
+        deviance = cost @ cost - cost @ columns @ np.linalg.solve(matrix, cost @ columns)
+        return 1999 * np.log(deviance) + np.linalg.slogdet(matrix)[1] - 15 * np.log(strength)
+
+    lower, found, upper = (compute_criterion(strength * x) for x in (0.99, 1.0, 1.01))
+    assert found < min(lower, upper)

@@ -321,3 +321,13 @@ def test_smooth_of_few_values_needs_no_intercept():
     formula = "claims ~ {} + area + s(age)"
     fit, expected = (fewround.fit(rows, formula.format(x), exposure="exposure") for x in "01")
     assert list(fit.predict(rows)) == pytest.approx(list(expected.predict(rows)), rel=1e-3)
+
+
+def test_refit_of_the_same_rows_stays_at_the_higher_of_two_maxima():
+    generator = np.random.default_rng(35)
+    age, power = generator.integers((18, 40), (80, 201), (3000, 2)).T
+    rates = 0.1 * np.exp(0.5 * np.exp((18 - age) / 10) + 0.3 * np.sin(power / 25))
+    rows = pd.DataFrame({"age": age, "power": power, "claims": generator.poisson(rates)})
+    fit = fewround.fit(rows, "claims ~ s(age) + s(power)")
+    refit = refit_on_sources(fit, [create_source(rows)])
+    assert ((refit.params - fit.params) / fit.bse).abs().max() < 0.05

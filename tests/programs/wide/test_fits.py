@@ -167,11 +167,6 @@ def test_islands_and_repeated_pairs_of_a_graph():
     assert verify_on_frame(fit, ROWS) == []
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="verification divides by the rounding error of a standard error that is exactly 0",
-)
 def test_refit_in_which_every_graph_label_is_new_is_verified():
     """The main part is then one island, whose coefficient the constraint fixes at 0.
 

@@ -5,10 +5,13 @@ import pandas as pd
 import pytest
 
 import fewround
-from fewround import RefusalError
+from fewround import Fit, RefusalError
+from fewround.programs.jobs import create_program
+from fewround.protocol.api import RefitSubmission
+from fewround.protocol.saved_fits import extract_saved_fit
 from tests.support.combinations import verify_on_frame
-from tests.support.nested_models import refit_on_sources as refit
-from tests.support.rows import create_source
+from tests.support.fits import complete_document
+from tests.support.rows import create_source, run_program
 from tests.support.wide_models import (
     FAMILIES,
     POSTCODE,
@@ -21,6 +24,12 @@ from tests.support.wide_models import (
 ROWS = create_territory(120_000, 46, 300, rate=1.0, skew=0.2)
 NIGHTS = [create_territory(600, 46, 300, rate=1.0, skew=0.2, seed=seed) for seed in (1, 2, 3)]
 NESTED = "C(postcode, credibility=auto, within=[district]) + mrf(postcode, graph=grid)"
+
+
+def refit(fit, sources, exchanges=None):
+    saved = extract_saved_fit(fit.result)
+    program = create_program(RefitSubmission(dataset="frame", fit=saved), {"fit": saved}, None)
+    return Fit(complete_document(run_program(program, sources, exchanges)))
 
 
 def check_frozen_refit(frozen, full, rows, dense_formula, options):

@@ -6,7 +6,7 @@ import pytest
 
 import fewround
 from fewround.programs.wide import rounds
-from tests.support.combinations import verify_on_frame
+from tests.support.combinations import refit_on_sources, verify_on_frame
 from tests.support.nested_models import (
     DENSE_TERMS,
     create_nested_model,
@@ -14,7 +14,6 @@ from tests.support.nested_models import (
     draw_nested_rows,
     measure_drift,
     measure_error_ratio,
-    refit_on_sources,
 )
 from tests.support.rows import create_source
 
@@ -81,3 +80,16 @@ def test_exact_steps_may_begin_in_any_round(step_count, monkeypatch):
         for text in (model.wide_formula, model.dense_formula)
     )
     assert measure_drift(wide, dense) < 0.05
+
+
+def test_two_factors_beside_smooth_terms_converge():
+    """Undamped steps of Fisher scoring alternate around this maximum."""
+    generator, names = np.random.default_rng(11), ["postcode", "vehicle", "age", "power"]
+    limits = (0, 0, 18, 40), (60, 40, 86, 201)
+    rows = pd.DataFrame(generator.integers(*limits, (10_000, 4)), columns=names)
+    effect = sum(generator.normal(0, 0.2, rows[x].max() + 1)[rows[x]] for x in names[:2])
+    rates = 0.1 * np.exp(effect + np.exp((18 - rows.age) / 10)) * (rows.power / 100) ** 0.3
+    rows = rows.assign(district=rows.postcode // 6, make=rows.vehicle // 5)
+    rows["claims"] = generator.poisson(rates)
+    model = create_nested_model(rows, "claims", "s(age) + s(power) + ti(age, power)", True)
+    assert fewround.fit(rows, model.wide_formula).result.manifest.diagnostics.round_count < 30

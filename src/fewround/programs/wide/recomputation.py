@@ -117,7 +117,12 @@ def _recompute_wide_fit(
     variances[: structure.dense_count] += np.square(alias_root).sum(axis=1)
     errors[structure.design_indices] = np.maximum(np.sqrt(dispersion * variances), 1e-150)
     changes = convert_to_coefficients(design, structure.convert_to_design(step))
-    drifts = np.abs(changes) / errors
+    units = errors.copy()
+    for item, prior in objective.shrunk_terms:
+        if prior.centered is not None and len(prior.centered) == 1:  # fixed at 0, without an error
+            deviation = math.sqrt(dispersion / objective.get_strength(item))
+            units[item.design_indices[prior.centered]] = deviation
+    drifts = np.abs(changes) / units
     columns = (reported + changes).tolist(), errors.tolist(), drifts.tolist()
     zero_row_count = statistics.selected_row_count - statistics.totals.row_count
     return RecomputationResult(
@@ -126,6 +131,7 @@ def _recompute_wide_fit(
         deviance=float(sums.deviance - step @ (2 * gradient - product)),
         dispersion=float(dispersion),
         pearson_chi2=float(sums.pearson),
+        model_standard_errors=units.tolist() if (units != errors).any() else None,
         coefficients=[
             RecomputedCoefficient(name=name, estimate=value, standard_error=error, drift=drift)
             for name, value, error, drift in zip(design.parameter_names, *columns, strict=True)

@@ -1,0 +1,38 @@
+# Stationary strengths of wide fits
+
+## Problem
+
+`drift_bound` holds at the reported strengths, and nothing checked those. An independent tester (a model) found wide fits at a far lower maximum of
+REML, at no maximum, and refits of unchanged rows that moved a rate by 314%. The [bugs](bugs/estimation) have the cases.
+
+The measure is `tests/support/nested_models.py`. It writes one random model with `within`, which makes it wide, and with the parents as terms of their
+own, which keeps it dense. The two forms must agree within 0.05 standard errors, and each must refit to itself within 0.02. It has four families,
+one or two factors, and shrunk slopes of a year, an age and a sum insured.
+
+| Code | Models that disagree, are refused or take over 25 rounds | Mean rounds |
+|---|---|---|
+| 0.6.0 | 9 of 60 | 5.2 |
+| The dense fit's starts on the completion, saved strengths, a fixed stop limit | 4 of the same 60 | 8.9 |
+| The starts for one factor at a time, and the corrected step | 0 of 200, which include those 60 | 5.4 |
+| The same with the aliases' penalty, on 200 new models that include large numbers | 5, all a fault of the *dense* form | 4.6 |
+
+Those five agree since the dense search has no limit on its first change.
+
+## What failed
+
+- **Comparing maxima on the completion of two factors.** The completion is B (A + S)⁻¹ C', so it changes with the dense strengths. At an estimate with
+  slopes of 0.05 and district effects of -100, a trial that shrinks the slopes away lost their cancellation in the cross block. It got a criterion
+  that was far too good, and the deviance went from 10,994 to over 4 million. Each search now has one factor and the dense terms, for which the matrix is exact.
+- **The correction of a step for each level's curvature** took a level's shift from the dense terms and its own factor. With such cancelling terms that was
+  wrong by 100 for the other factor, and each step needed four retreats. The shift now comes from the identity H d = r - S d.
+- **Keeping the lower limit at 1e-8 of the information.** With a million claims the strength stayed there, 13 times too high, and nothing noticed.
+
+Not built: an estimate of the rows' change from the information alone, in place of the bound that limits a step. It would let a level with
+little information move without limit. The limit grows instead, while steps are accepted.
+
+## What remains
+
+The sum of a shrunk wide term's levels is aliased with the intercept. At a strength of 1e-4, which uncentred slopes by a parent need, the proof's rounding
+term fails between 10 and 100 million claims, and the fit is refused. A constraint like that of `mrf`, with the variance of the mean added afterwards, would remove it.
+
+The starts are those of the dense fit, so neither form proves that its maximum is the highest. Wide fits of smooth terms still omit the Laplace term.
