@@ -62,7 +62,7 @@ def test_strength_far_below_the_information_of_its_levels_is_estimated():
     assert found == pytest.approx(expected, rel=0.01)
 
 
-@pytest.mark.parametrize("step_count", range(2, 12))
+@pytest.mark.parametrize("step_count", range(12, 17))
 def test_exact_steps_may_begin_in_any_round(step_count, monkeypatch):
     """Fleets make the completion's strengths wrong, whenever the fit stops using it."""
     monkeypatch.setattr(rounds, "_COMPLETED_STEP_COUNT", step_count)
