@@ -12,6 +12,7 @@ from fewround.placement.last_copies import find_last_copies
 from fewround.placement.rebalancing import plan_rebalancing
 from fewround.placement.repair import plan_repair
 from fewround.placement.zones import SingleZoneBlocks, has_zones
+from fewround.protocol.datasets import FileProblem
 from tests.support.commits import RESTATED_X, TRUNCATED, X, Y, Z, create_inventories
 from tests.support.stores import create_file, create_piece
 
@@ -100,6 +101,22 @@ def test_retained_blocks_get_a_second_zone(dataset):
     plan = create_repair(dataset, disks, needed=[X])
     assert [(copy.target, copy.path) for copy in plan.copies] == [("c", retained.path)]
     assert create_repair(dataset, apply_plan(disks, plan), needed=[X]).copies == []
+
+
+def test_a_delivery_name_is_no_partition_of_a_planned_copy(dataset):
+    dataset.create_and_commit({"a": [X]})
+    dataset.commit({"a": [RESTATED_X]}, files={X.path: RESTATED_X.block_id})
+    retained = replace(X, path="_retained/night=2/month=1/x", is_live=False)
+    disks = {"a": [RESTATED_X, retained], "c": [RESTATED_X]}
+    [copy] = create_repair(dataset, disks, {}, leaving="a", needed=[X]).copies
+    assert copy.target_path == f"_retained/copies/month=1/{X.block_id}.parquet"
+
+
+def test_an_unreadable_file_is_a_last_copy_unless_its_path_is_known(dataset):
+    dataset.create_and_commit({"a": [X], "c": [X]}, replica_count=2)
+    problems = [FileProblem(path, "It cannot be read.") for path in (X.path, "other")]
+    found = find_last_copies(compare_disks(dataset, {"a": problems, "c": [X]}), "a", set(), ())
+    assert (found.block_count, found.unknown_paths) == (0, ["other"])
 
 
 def test_a_temporary_file_is_no_copy(dataset):

@@ -12,6 +12,7 @@ from tests.support.shared_clusters import (
     encode_parquet,
     erase_workers,
     get_obstacle,
+    list_copies,
 )
 
 
@@ -81,6 +82,22 @@ def test_deliveries_keep_earlier_snapshots_through_retained_files(cluster, name,
     cluster.run_command("dataset", "revert", name, "two")
     erase_workers(cluster)
     check_fit(cluster, name, nights[0])
+
+
+def test_an_erasure_releases_the_copies_of_an_earlier_snapshot(cluster, store, name):
+    def count_copies():
+        return sum(len(list_copies(cluster, worker, name)) for worker in cluster.worker_names)
+
+    for month in range(2):
+        store.write_object(f"s3://lake/{name}/{month}.parquet", encode_parquet(create_rows(month)))
+    cluster.client.create_dataset(name, location=f"s3://lake/{name}")
+    cluster.client.commit_dataset(name, delivery_name="one")
+    cluster.client.commit_dataset(name, remove="0.parquet", expect_rows=4000)
+    cluster.client.fit(name, "claims ~ age", snapshot="one")
+    assert count_copies() == 2
+    wait_until(lambda: not cluster.client.vacuum_dataset(name, erase="0.*")["caching_workers"])
+    wait_until(lambda: count_copies() == 1)
+    check_fit(cluster, name, create_rows(1), snapshot="latest")
 
 
 @pytest.mark.parametrize("bucket", ["lake", "versioned"])

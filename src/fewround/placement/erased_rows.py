@@ -1,6 +1,7 @@
 """Where the rows of erased blocks may remain. No I/O. See journal/needed-copies.md."""
 
 import posixpath
+import re
 from collections import defaultdict
 from collections.abc import Container, Iterable, Mapping, Set
 from dataclasses import dataclass
@@ -11,10 +12,13 @@ from fewround.datasets.copies import get_file_identity, is_active
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.placement.needed_copies import NeededCopies
 from fewround.protocol.datasets import UNCONVERTED_PREFIX, FileEntry
+from fewround.protocol.deliveries import RETAINED_DIRECTORY
 from fewround.protocol.file_table import find_file
-from fewround.protocol.history import VACUUM_DIRECTORY, RemainingFile, VacuumOutcome
+from fewround.protocol.history import RemainingFile, VacuumOutcome
 from fewround.protocol.messages import DirectoryReply, HeldOutput
 from fewround.protocol.truncation import TruncatedList
+
+_RETAINED_PREFIX = re.compile(f"^{RETAINED_DIRECTORY}/[^/]+/")
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,7 +57,7 @@ def add_remaining_rows(
         for file in files:
             if file.path.startswith(UNCONVERTED_PREFIX):
                 views[posixpath.normpath(file.path)].append(file)
-            if _may_have_rows(file, erasure, needed):
+            if get_file_identity(file) in erasure.block_ids or _has_no_snapshot(changes, file):
                 paths.add(posixpath.normpath(file.path))
         unreadable = {problem.path for problem in replicas.inventories[worker].problems}
         for path in paths:
@@ -61,8 +65,11 @@ def add_remaining_rows(
             is_needed = path in unreadable or any(map(needed.is_needed, entries))
             (kept if is_needed else remaining).add_item(RemainingFile(worker, path))
         kept.add_items(RemainingFile(worker, path) for path in unreadable - paths)
-        if worker in directories and dataset.name in directories[worker].vacuumed_datasets:
-            kept.add_item(RemainingFile(worker, VACUUM_DIRECTORY))
+        for file in directories[worker].vacuumed_files if worker in directories else ():
+            if get_file_identity(file) in erasure.block_ids:
+                (kept if needed.is_needed(file) else remaining).add_item(
+                    RemainingFile(worker, file.path)
+                )
     scored = [
         RemainingFile(worker, output.path)
         for worker in sorted(outputs)
@@ -85,10 +92,19 @@ def add_remaining_rows(
     )
 
 
-def _may_have_rows(file: FileEntry, erasure: Erasure, needed: NeededCopies) -> bool:
-    """Nothing shows which rows a hidden file has, if no snapshot has had it."""
-    if get_file_identity(file) in erasure.block_ids:
-        return True
-    if is_active(file) or not file.row_count or file.path.startswith(UNCONVERTED_PREFIX):
+def list_superseded_names(changes: DiskChanges) -> set[str]:
+    """Return the ids of the workers' superseded files, and the paths that they had."""
+    needed, names = NeededCopies(changes, ()), set[str]()
+    for files in changes.replicas.files.values():
+        for file in files:
+            if _has_no_snapshot(changes, file) and needed.is_superseded(file):
+                names.update((file.block_id, _RETAINED_PREFIX.sub("", file.path)))
+    return names
+
+
+def _has_no_snapshot(changes: DiskChanges, file: FileEntry) -> bool:
+    """Nothing shows which rows such a file has, so it may have the erased ones."""
+    if not file.row_count or file.path.startswith(UNCONVERTED_PREFIX):
         return False
-    return needed.is_superseded(file) or needed.is_uncommitted(file)
+    key = get_file_identity(file)
+    return key in changes.get_keys("new") if is_active(file) else key not in changes.committed_ids

@@ -84,6 +84,8 @@ def _iterate_unknown_paths(changes: DiskChanges, worker: str, leaving: Set[str])
         if not keys or any(names <= leaving for names in segments):
             yield path
     paths = {problem.path for problem in inventory.problems if not problem.is_content_invalid}
+    if inventory.is_table and not inventory.table_log:
+        yield LOG_PATH  # it may have versions that no commit has
     if inventory.is_table or not paths:  # a table's log lists its files
         return
     for _, block in changes.iterate_committed("degraded"):

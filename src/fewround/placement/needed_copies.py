@@ -3,7 +3,7 @@
 from collections.abc import Container, Iterator
 from itertools import chain
 
-from fewround.datasets.copies import get_file_identity, is_active
+from fewround.datasets.copies import get_file_identity
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.key_sets import NO_KEYS
 from fewround.properties import cached_property
@@ -30,7 +30,7 @@ class NeededCopies:
         if get_file_identity(file) in self._changes.committed_ids:
             return False
         is_view = file.path.startswith(UNCONVERTED_PREFIX)
-        return is_active(file) or not (is_view or self.is_superseded(file))
+        return not (is_view or self.is_superseded(file))
 
     def is_superseded(self, file: FileEntry) -> bool:
         """Return whether a backlog or a Delta log has removed `file` before any snapshot had it."""

@@ -12,7 +12,7 @@ from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.attachments import find_attachment
 from fewround.protocol.codec import create_decoder
-from fewround.protocol.datasets import FileGroup, Inventory, StoreRevision, TableFiles
+from fewround.protocol.datasets import FileEntry, FileGroup, Inventory, StoreRevision, TableFiles
 from fewround.protocol.datasets import RowRange as RowRange
 from fewround.protocol.outputs import OutputFile
 from fewround.protocol.packing import PackedRanges
@@ -328,6 +328,7 @@ class DirectoryRequest(_Message, frozen=True):
     """Asks what the worker has besides the files of declared datasets. `DirectoryReply` answers."""
 
     request_id: int
+    dataset: DatasetName | None = None  # for `DirectoryReply.vacuumed_files`
 
 
 class HeldOutput(Struct, frozen=True, array_like=True):
@@ -337,13 +338,12 @@ class HeldOutput(Struct, frozen=True, array_like=True):
     job_id: str
     dataset: str
     snapshot: str
-    is_copy: bool  # its manifest has another name, as for a user's copy
 
 
 class DirectoryReply(_Message, frozen=True):
     request_id: int
     datasets: tuple[DatasetName, ...]  # the directories in `data_directory`
-    vacuumed_datasets: tuple[DatasetName, ...]  # those in which a `block vacuum` has hidden files
+    vacuumed_files: tuple[FileEntry, ...]  # those that a `block vacuum` has hidden from scans
     outputs: tuple[HeldOutput, ...] | None  # None without a readable `output_directory`
 
 

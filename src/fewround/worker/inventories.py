@@ -2,17 +2,21 @@
 
 import asyncio
 import itertools
-import os
 import secrets
 from collections import defaultdict
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from pathlib import Path
 
 import structlog
 from msgspec.structs import replace
 
+from fewround.blocks.checksums import FileChangedError
+from fewround.blocks.path_encoding import decode_path
+from fewround.blocks.records import inspect_file
 from fewround.blocks.scanning.scanner import Scanner
-from fewround.protocol.datasets import FileProblem, Inventory, TableFiles
+from fewround.protocol.datasets import FileEntry, FileProblem, Inventory, TableFiles
 from fewround.protocol.history import VACUUM_DIRECTORY
 from fewround.protocol.messages import Scan, ScanReply
 
@@ -68,14 +72,15 @@ class InventoryService:
             return reply
         return replace(reply, stated_version=await self._list_version_files(scan, state))
 
-    async def list_directories(self) -> tuple[tuple[str, ...], tuple[str, ...]]:
-        """Return the datasets' directories, and those with the hidden files of a vacuum."""
-
-        def list_names() -> tuple[tuple[str, ...], tuple[str, ...]]:
-            names, root = tuple(self._scanner.list_datasets()), self._scanner.data_directory
-            return names, tuple(x for x in names if os.path.lexists(root / x / VACUUM_DIRECTORY))
-
-        return await asyncio.to_thread(list_names)
+    async def list_directories(
+        self, dataset: str | None
+    ) -> tuple[tuple[str, ...], tuple[FileEntry, ...]]:
+        """Return the datasets' directories, and the files that a vacuum has hidden in `dataset`."""
+        names = tuple(await asyncio.to_thread(self._scanner.list_datasets))
+        if dataset is None:
+            return names, ()
+        directory = self._scanner.data_directory / dataset
+        return names, await asyncio.to_thread(_inspect_vacuumed_files, directory)
 
     def get_inventory(self, dataset: str, version: str) -> Inventory | None:
         """Return None unless `version` is the latest."""
@@ -116,3 +121,15 @@ class InventoryService:
         state.sequence = sequence
         if inventory is not state.inventory:
             state.inventory, state.version = inventory, secrets.token_hex(8)
+
+
+def _inspect_vacuumed_files(directory: Path) -> tuple[FileEntry, ...]:
+    entries = []
+    with suppress(OSError):  # a running vacuum removes the directories
+        for path in (directory / VACUUM_DIRECTORY).rglob("*"):
+            with suppress(OSError, ValueError, FileChangedError):
+                file = inspect_file(directory, decode_path(path.relative_to(directory)))
+                file.path.encode()  # a message can only hold UTF-8
+                row_count = file.stop - file.start
+                entries.append(FileEntry(file.path, file.block_id, row_count, file.piece, 0, False))
+    return tuple(entries)

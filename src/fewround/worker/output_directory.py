@@ -224,9 +224,7 @@ def _describe_output(root: Path, directory: Path) -> HeldOutput | None:
         if manifest := _read_manifest(directory):
             path = directory.relative_to(root).as_posix()
             path = path.encode(errors="surrogateescape").decode(errors="backslashreplace")
-            name = directory.name if directory.parent == root else directory.parent.name
-            is_copy = manifest.name not in (None, name)
-            return HeldOutput(path, manifest.job_id, manifest.dataset, manifest.snapshot, is_copy)
+            return HeldOutput(path, manifest.job_id, manifest.dataset, manifest.snapshot)
     return None
 
 

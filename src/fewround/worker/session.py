@@ -175,7 +175,7 @@ class Session:
                 self._record_revision(message.store_revision)
                 self._start_request(("output", message.request_id), self._run_output_step(message))
             case DirectoryRequest(request_id):
-                self._start_request(("directories", request_id), self._list_directories(request_id))
+                self._start_request(("directories", request_id), self._list_directories(message))
             case ShareUpdate():
                 worker.shares.apply_update(message, self._send_message)
             case HeartbeatRequest(sent_at):
@@ -272,10 +272,10 @@ class Session:
         await self._send_message(reply := await self._worker.outputs.submit_request(request))
         logger.info("output_step", job_id=request.job_id, step=request.step, outcome=reply.outcome)
 
-    async def _list_directories(self, request_id: int) -> None:
-        datasets, vacuumed = await self._worker.inventories.list_directories()
+    async def _list_directories(self, request: DirectoryRequest) -> None:
+        datasets, vacuumed = await self._worker.inventories.list_directories(request.dataset)
         outputs = await self._worker.outputs.list_outputs()
-        await self._send_message(DirectoryReply(request_id, datasets, vacuumed, outputs))
+        await self._send_message(DirectoryReply(request.request_id, datasets, vacuumed, outputs))
 
     async def _run_listing(self, request: ListingRequest) -> None:
         await self._send_message(await self._worker.shares.answer_listing(request))

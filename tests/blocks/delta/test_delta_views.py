@@ -2,16 +2,25 @@
 
 import json
 import shutil
+import time
 
 import numpy as np
 import pyarrow as pa
 import pytest
-from deltalake import WriterProperties
+from deltalake import DeltaTable, WriterProperties, write_deltalake
 
 from fewround.blocks.scanning.file_partitions import read_file_partitions
 from fewround.blocks.scanning.scanner import scan_directory
 from tests.support.blocks import DATASET, DataDirectory
-from tests.support.delta_logs import append_rows, list_live_files, read_live_values
+from tests.support.delta_logs import (
+    append_actions,
+    append_rows,
+    get_log_path,
+    list_live_files,
+    read_actions,
+    read_live_values,
+    write_actions,
+)
 from tests.support.table_writers import edit_local_table, read_delta_rows
 
 VECTORS = {"delta.enableDeletionVectors": "true"}
@@ -163,3 +172,48 @@ def test_mapped_partitions_are_read_beside_a_type_that_deltalake_lacks(data):
     action = {"metaData": metadata | {"schemaString": json.dumps(schema)}}
     (data.directory / f"_delta_log/{1:020}.json").write_text(json.dumps(action))
     assert (read_live_values(data), read_live_values(data, "part")) == ([10, 11, 12, 13], [7] * 4)
+
+
+def expire_log(data):
+    """Leave only a checkpoint, whose removals are within `delta.deletedFileRetentionDuration`."""
+    for path in data.directory.glob("_delta_log/*.json"):
+        actions = read_actions(path)
+        for removal in (action["remove"] for action in actions if "remove" in action):
+            removal["deletionTimestamp"] = time.time_ns() // 10**6
+        write_actions(path, actions)
+    append_actions(data, {"commitInfo": {}})
+    DeltaTable(data.directory).create_checkpoint()
+    for path in sorted(data.directory.glob("_delta_log/*.json"))[:-1]:
+        path.unlink()
+
+
+@pytest.mark.parametrize("storage_type", "ui")
+def test_a_checkpoint_serves_earlier_vectors_without_the_state(data, storage_type):
+    editor, action = create_table(data)
+    editor.delete_rows(action, [0], storage_type)
+    (file,) = list_live_files(data)
+    editor.delete_rows(editor.list_live_actions()[0], [0, 1], storage_type)
+    expire_log(data)
+    assert forget_state(data).read_values(file, "x") == [11, 12, 13]
+
+
+def test_a_checkpoint_serves_a_removed_file_with_a_random_prefix_without_the_state(data):
+    _, action = create_table(data, configuration={}, partition_by=["part"])
+    (data.directory / "part=7").rename(data.directory / "Xq")
+    log_path = get_log_path(data, 0)
+    log_path.write_text(log_path.read_text().replace(action["path"], f"Xq/{action['path'][7:]}"))
+    (file,) = list_live_files(data)
+    write_deltalake(data.directory, ROWS.slice(2), mode="overwrite")
+    expire_log(data)
+    assert forget_state(data).read_values(file, "x") == [10, 11, 12, 13]
+
+
+@pytest.mark.xfail(strict=True, reason="only the state directory has the earlier column names")
+def test_earlier_column_names_outlast_the_log_and_the_state(data):
+    editor, _ = create_table(data, configuration={"delta.columnMapping.mode": "name"})
+    (file,) = list_live_files(data)
+    editor.rename_columns({"x": "z"})
+    expire_log(data)
+    assert file.block_id in {
+        x.block_id for x in forget_state(data).scanner.scan_dataset(DATASET).files
+    }

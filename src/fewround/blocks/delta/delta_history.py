@@ -20,6 +20,12 @@ from fewround.blocks.path_encoding import decode_path
 
 _CHECKSUM_COUNT = 2**16  # 45 days of a table with a version for each minute
 _CHECKPOINT_NAME = re.compile(r"(\d{20})\.checkpoint\..*")
+_CHECKPOINT_COLUMNS = [
+    "remove.path",
+    "remove.partitionValues",
+    "remove.deletionVector",
+    "sidecar.path",
+]
 _TABLE_ACTIONS = ["protocol", "metaData"]
 _ACTION_FILE_NAME = re.compile(r"\d{20}\.(json|checkpoint\.(.*\.)?(json|parquet))")
 # Those of `deltalake`, whose counts of added files may include change data files.
@@ -84,7 +90,7 @@ class History:
     metadata: dict[str, TableMetadata] = field(default_factory=dict)
     deletion_vectors: dict[str, list[dict[str, Any]]] = field(default_factory=dict)  # latest first
     all_metadata: list[TableMetadata] = field(default_factory=list)  # the latest first
-    checkpoint_removals: list[str] = field(default_factory=list)  # unless `is_complete`
+    checkpoint_removals: list[FileAction] = field(default_factory=list)  # unless `is_complete`
     checksums: list[int] = field(default_factory=list)  # the latest first
     restore_version: int = -1  # as in `TableLog`
     is_written: bool = False  # likewise
@@ -153,6 +159,9 @@ def read_history(
             # `deltalake` has loaded the table, so it does not need a checkpoint that is unreadable.
             with suppress(ValueError, OSError, pa.ArrowException):
                 history.checkpoint_removals += _iterate_removals(directory / name)
+    for file in history.checkpoint_removals:
+        if file.deletion_vector and file.deletion_vector.get("storageType"):
+            history.deletion_vectors.setdefault(file.path, []).append(file.deletion_vector)
     return history
 
 
@@ -181,20 +190,20 @@ def list_sidecars(checkpoint: Path) -> list[str]:
     return [str(action.sidecar.get("path")) for action in actions if action.sidecar]
 
 
-def _iterate_removals(checkpoint: Path) -> Iterator[str]:
-    """Yield the URI of each file that `checkpoint` or one of its sidecars lists as removed."""
+def _iterate_removals(checkpoint: Path) -> Iterator[FileAction]:
+    """Yield each file that `checkpoint` or one of its sidecars lists as removed."""
     actions = _read_checkpoint_actions(checkpoint)
     for uri in list_sidecars(checkpoint):
         actions += _read_checkpoint_actions(checkpoint.with_name("_sidecars") / Path(uri).name)
-    yield from (x.remove.path for x in actions if x.remove)
+    yield from (x.remove for x in actions if x.remove)
 
 
 def _read_checkpoint_actions(path: Path) -> list[_Action]:
-    """Of a Parquet file, return only the paths of its `remove` and `sidecar` actions."""
+    """Of a Parquet file, return only its `remove` and `sidecar` actions."""
     if path.suffix == ".json":
         return _decode_actions(path.read_bytes())
     with pq.ParquetFile(decode_path(path)) as file:
-        rows = file.read(["remove.path", "sidecar.path"]).to_pylist()
+        rows = file.read(_CHECKPOINT_COLUMNS).to_pylist(maps_as_pydicts="lossy")
     return msgspec.convert(rows, list[_Action])
 
 

@@ -62,7 +62,7 @@ class LiveFile(NamedTuple):
 
 class RemovedFile(NamedTuple):
     partitions: Partitions
-    metadata: TableMetadata  # of the last version in which it was live
+    metadata: TableMetadata | None  # of the last version in which it was live, unless that expired
 
 
 @dataclass(frozen=True, slots=True)
@@ -379,11 +379,12 @@ def _apply_history(log: DeltaLog, history: History) -> DeltaLog:
         if is_live:
             added.add(path)
         else:
-            is_known = values and len(values) == len(file_types) == len(texts)
-            removed[path] = RemovedFile(values, metadata) if is_known else None
-    for uri in history.checkpoint_removals:
-        if (path := posixpath.normpath(unquote(uri))) not in log.live_files:
-            removed.setdefault(path, None)
+            removed[path] = _describe_removal(texts, file_types, metadata)
+    file_types = _get_partition_types(log.metadata)
+    for file in history.checkpoint_removals:
+        path = posixpath.normpath(unquote(file.path))
+        if path not in log.live_files and not removed.get(path):
+            removed[path] = _describe_removal(file.partition_values or {}, file_types, None)
     # A directory's name is arbitrary, but no writer puts another number or date into it.
     types = {
         name: data_type
@@ -398,6 +399,17 @@ def _apply_history(log: DeltaLog, history: History) -> DeltaLog:
         if not set(values) <= set(log.live_files[path].partitions):
             raise ValueError(f"its checkpoint has other partition values than the path {path}")
     return replace(log, removed_files=removed)
+
+
+def _describe_removal(
+    texts: Mapping[str, str | None],
+    types: Mapping[str, pa.DataType],
+    metadata: TableMetadata | None,
+) -> RemovedFile | None:
+    """Return None unless `texts` has the value of each partition column."""
+    values = _parse_values(texts.items(), types)
+    is_known = values and len(values) == len(types) == len(texts)
+    return RemovedFile(values, metadata) if is_known else None
 
 
 @lru_cache(64)

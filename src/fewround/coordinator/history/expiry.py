@@ -26,16 +26,21 @@ _Changes = Iterator[tuple[str, HeldBlock | None, HeldBlock | None]]
 
 
 async def vacuum_dataset(
-    repository: Repository, name: str, request: VacuumRequest
+    repository: Repository,
+    name: str,
+    request: VacuumRequest,
+    superseded_names: Set[str] = frozenset(),
 ) -> tuple[VacuumOutcome, Erasure | None]:
     """Expire snapshots as `request` states, and also return what it erases.
 
-    The caller holds the dataset's commit lock.
+    A glob may match only `superseded_names`. The caller holds the dataset's commit lock.
     """
     dataset = repository.datasets[name]
     if request.parent not in (None, "none", *dataset.snapshots):
         raise ApiError("conflict", f"Dataset {name!r} has no snapshot {request.parent!r}.")
-    erasure = await _find_erasure(repository, dataset, request) if request.erase else None
+    erasure = None
+    if request.erase:
+        erasure = await _find_erasure(repository, dataset, request, superseded_names)
     erased = erasure.snapshot_ids if erasure else frozenset()
     if request.dry_run:
         return _plan_vacuum(repository, request, erased, dataset), erasure
@@ -138,7 +143,10 @@ def _plan_vacuum(
 
 
 async def _find_erasure(
-    repository: Repository, dataset: DatasetRecord, request: VacuumRequest
+    repository: Repository,
+    dataset: DatasetRecord,
+    request: VacuumRequest,
+    superseded_names: Set[str],
 ) -> Erasure:
     """Return the removed blocks that `request.erase` names by id, or matches by a path.
 
@@ -164,7 +172,7 @@ async def _find_erasure(
         current = [snapshot]
     if dataset.latest_snapshot:
         current.append(await repository.load_snapshot(dataset.name, dataset.latest_snapshot))
-    block_ids = await asyncio.to_thread(_select_removed_ids, matches, current)
+    block_ids = await asyncio.to_thread(_select_removed_ids, matches, current, superseded_names)
     async for snapshot, changes in _iterate_changes(repository, dataset, known_ids):
         await asyncio.to_thread(record_holders, changes)
         if await asyncio.to_thread(any, map(snapshot.has_block, block_ids)):
@@ -172,11 +180,14 @@ async def _find_erasure(
     return Erasure(block_ids, snapshot_ids, holders)
 
 
-def _select_removed_ids(matches: Mapping[str, Set[str]], current: Sequence[Snapshot]) -> set[str]:
+def _select_removed_ids(
+    matches: Mapping[str, Set[str]], current: Sequence[Snapshot], superseded_names: Set[str]
+) -> set[str]:
     """Return the matched ids that all of `current` lack. Raise `ApiError` if a glob has none."""
     removed_ids: set[str] = set()
     for glob, ids in matches.items():
-        if not (removed := {key for key in ids if not any(x.has_block(key) for x in current)}):
+        removed = {key for key in ids if not any(x.has_block(key) for x in current)}
+        if not (removed or match_globs([glob], superseded_names)):
             raise ApiError(
                 "conflict",
                 f"--erase {glob} matches only files of the latest snapshot. First commit a "

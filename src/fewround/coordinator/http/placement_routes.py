@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Iterable, Set
-from contextlib import suppress
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -29,7 +28,6 @@ from fewround.protocol.commit import DatasetDescription
 from fewround.protocol.placement import CopyPlan, DrainStatus, LastCopies
 from fewround.store.audit_lines import audit_write
 from fewround.store.changelog import NO_BLOCKS
-from fewround.store.interface import StoreFullError
 from fewround.store.records import DatasetRecord, HeldBlock
 from fewround.store.repository import Repository
 
@@ -97,9 +95,7 @@ async def _plan_rebalancing(request: web.Request, leader: Leader) -> web.Respons
 
 
 async def _report_plan(leader: Leader, plan: CopyPlan) -> web.Response:
-    """A target may stop before any scan has found its copies."""
-    with suppress(StoreFullError):  # a repair must be possible without a write
-        await leader.repository.add_holders(plan.dataset, {copy.target for copy in plan.copies})
+    await leader.members.record_targets(plan.dataset, {copy.target for copy in plan.copies})
     return create_json_response(plan)
 
 

@@ -226,9 +226,11 @@ async def _get_missing_files(request: web.Request, leader: Leader) -> web.Respon
     if worker not in (workers := {*leader.repository.datasets[name].members, *inventories}):
         message = f"Worker {worker!r} is neither a member of dataset {name!r} nor connected."
         raise ApiError("not_found", message + suggest_match(worker, workers))
-    return create_json_response(
-        await find_missing_files(leader.repository, name, worker, inventories, leader.replicas)
-    )
+    arguments = inventories, leader.replicas, leader.block_states, leader.workers.draining_workers
+    missing = await find_missing_files(leader.repository, name, worker, *arguments)
+    if missing.files or missing.renamed:
+        await leader.members.record_targets(name, {worker})
+    return create_json_response(missing)
 
 
 async def create_description_response(leader: Leader, name: str) -> web.Response:

@@ -1,6 +1,7 @@
 """Saves a worker as a dataset's member as soon as any scan finds the dataset's files on it."""
 
 import asyncio
+from collections.abc import Set
 from contextlib import suppress
 
 from fewround.datasets.copies import get_file_identity, is_active
@@ -25,6 +26,11 @@ class MemberRecorder:
             and worker not in dataset.retired_members
             and self._examined.get((name, worker)) is not inventory
         )
+
+    async def record_targets(self, name: str, workers: Set[str]) -> None:
+        """Record the targets of listed copies, which may stop before any scan has found those."""
+        with suppress(StoreFullError):  # a repair must be possible without a write
+            await self._repository.add_holders(name, workers)
 
     async def record_inventory(self, name: str, worker: str, inventory: Inventory) -> None:
         """Add `worker` to the members, or to the other holders if no commit can add its files."""

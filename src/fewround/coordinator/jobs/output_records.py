@@ -61,7 +61,7 @@ def list_held_outputs(
             datasets[item.job_id] = item.dataset
             is_unknown = listed is None or is_unfinished(repository, item)
             if is_unknown and worker in omit_retired_workers(repository, item).workers:
-                outputs.setdefault(item.name, HeldOutput(item.name, item.job_id, "", "", False))
+                outputs.setdefault(item.name, HeldOutput(item.name, item.job_id, "", ""))
 
     def add_source(output: HeldOutput) -> HeldOutput:
         if job := repository.jobs.get(output.job_id):

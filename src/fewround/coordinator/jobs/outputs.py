@@ -63,7 +63,7 @@ class Outputs:
                 problem = f"Job {owner.job_id} has written the output {record.name!r}."
                 raise _refuse_name(record.name, problem, True)
 
-    async def list_directories(self) -> dict[str, DirectoryReply]:
+    async def list_directories(self, dataset: str | None = None) -> dict[str, DirectoryReply]:
         """Return the reply of each worker that is not silent."""
         workers = self._registry.list_workers(Liveness.READY, Liveness.LATE)
 
@@ -72,29 +72,32 @@ class Outputs:
             pending = set(workers).intersection(awaited).difference(replies)
             return bool(pending) and seconds < _LISTING_SECONDS
 
-        requests = dict.fromkeys(workers, DirectoryRequest(0))
+        requests = dict.fromkeys(workers, DirectoryRequest(0, dataset))
         return await self._calls.call_workers(requests, is_waiting)
 
     async def publish_files(
         self, job_id: str, job: ActiveJob, submission: ScoringSubmission, files: PublicationRequest
     ) -> Publication:
         """Return the directory of each worker, or none if the rows must be scored again."""
-        name, start_time = submission.output_dataset, time.monotonic()
+        name, deadline = submission.output_dataset, time.monotonic() + submission.delay_timeout
+        message = f"Another job is still writing the output {name!r}."
+        reason = create_reason("output_exists", message, [name])
+        report_delay = partial(setattr, job, "commit_delay", reason)
+        timer = asyncio.get_running_loop().call_later(_DELAY_SECONDS, report_delay)
         try:
             while True:
                 async with self._locks[name]:
                     self.check_name(job_id, submission)
                     record = self._get_record(name)
                     if not (record and record.job_id != job_id and self._may_complete(record)):
+                        timer.cancel()
                         job.commit_delay = None
                         return await self._publish_files(job_id, job, submission, files)
-                message = f"Job {record.job_id} is still writing the output {name!r}."
-                if (seconds := time.monotonic() - start_time) > _DELAY_SECONDS:
-                    job.commit_delay = create_reason("output_exists", message, [name])
-                if seconds > _DELAY_SECONDS + submission.delay_timeout:
+                if time.monotonic() > deadline + _DELAY_SECONDS:
                     raise RefusalError("output_exists", f"{message} Wait for it.", [name])
                 await asyncio.sleep(_POLL_SECONDS)
         finally:
+            timer.cancel()
             job.commit_delay = None
 
     def create_removals(self) -> list[Coroutine[Any, Any, None]]:
