@@ -40,12 +40,19 @@ class RecordedNights:
         assert self.read_file(model, "1.json") == self.first
         return process.stderr if exit_code else json.loads(self.read_file(model, f"{night}.json"))
 
+    def accept_night(self, model, night, **variables):
+        """The imported hold stops the night, although it is within its new limits."""
+        assert "within its limits" in self.run_night(model, night, exit_code=3, **variables)
+        job_id = json.loads(self.read_file(model, f".{night}.json"))["job_id"]
+        return self.run_night(model, night, ACCEPT_JOB=job_id, **variables)
+
 
 def test_night_under_review_is_accepted_or_repeated_and_then_refitted(recorded):
     first, held = json.loads(recorded.first), json.loads(recorded.held)
     for name, value in (("MAX_RATE_CHANGE", "0.9"), ("ACCEPT_JOB", held["job_id"])):
         recorded.copy_directory(name)
-        second = recorded.run_night(name, 2, **{name: value})
+        publish_night = recorded.run_night if name == "ACCEPT_JOB" else recorded.accept_night
+        second = publish_night(name, 2, **{name: value})
         assert second["manifest"]["snapshot"] == held["manifest"]["snapshot"]
         assert second["manifest"]["refit"]["job_id"] == first["job_id"]
         assert recorded.run_night(name, 3)["manifest"]["refit"]["job_id"] == second["job_id"]
@@ -82,7 +89,7 @@ def test_changed_model_file_or_design_is_fitted_anew(recorded):
     recorded.copy_directory("design")
     assert (
         "refit"
-        in recorded.run_night("design", 2, DESIGN_FROM="fits/1.json", **variables)["manifest"]
+        in recorded.accept_night("design", 2, DESIGN_FROM="fits/1.json", **variables)["manifest"]
     )
     path = recorded.directory / "model.toml"
     path.write_text(path.read_text().replace("vehicle_age", "log(1 + vehicle_age)"))

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -77,6 +78,13 @@ class Nights:
         if "--json" in options and not exit_code:
             assert json.loads(process.stdout)["status"] == "complete"
         return process.stderr if exit_code else json.loads(path.read_bytes())
+
+    def accept_night(self, night, *options, **settings):
+        """Return the result of a night that is within its limits, and needs an acceptance."""
+        message = self.run_night(night, *options, exit_code=3, **settings)
+        assert "within its limits" in message
+        settings["ACCEPT_JOB"] = re.search(r"ACCEPT_JOB=(\w+)", message)[1]
+        return self.run_night(night, *options, **settings)
 
     def interrupt_night(self, night, *options, **settings):
         """Kill the script after its run, before it has published the file."""

@@ -21,10 +21,15 @@ def format_result_status(result: Document) -> str:
     lines = list(map(escape_text, (result["message"] or "").splitlines()))
     if result["is_transient"]:
         lines.append("Repeat the call.")
-    elif result["status"] == "held" and (result["hold"] or result["held_deliveries"]):
+    elif result["status"] == "held" and result["hold"]:
         lines.append(
             f"If the rows are right, run `fewround model accept {result['job_id']}`. Otherwise undo"
-            " their delivery with `fewround dataset revert`."
+            " their delivery with `fewround dataset revert`, before you deliver the right ones."
+        )
+    elif result["status"] == "held" and result["held_deliveries"]:
+        lines.append(
+            f"If the rows are right, or are corrected now, run `fewround model accept "
+            f"{result['job_id']}`."
         )
     elif result["status"] == "held":
         lines.append(f"`fewround model accept {result['job_id']}` publishes it.")

@@ -62,7 +62,7 @@ class ModelMethods(Connection):
         return list(self._send_request("GET", "/v1/models")["models"])
 
     def delete_model(self, name: str) -> None:
-        """Delete a model with its history and its holds. Its jobs stay."""
+        """Delete a model with its history. Its jobs stay, and so do the dataset's holds."""
         self.get_model(name)
         try:
             self._send_request("DELETE", _format_model_path(name))
@@ -197,7 +197,7 @@ class ModelMethods(Connection):
                     reported[name] = message
                 elif name not in finished:
                     finished.add(name)
-                    if result["status"] == "published" and output_directory is not None:
+                    if result["status"] in ("published", "held") and output_directory is not None:
                         try:
                             self._export_result(result, output_directory)
                         except (ClientError, OSError) as error:
@@ -218,14 +218,20 @@ class ModelMethods(Connection):
     def _export_result(self, result: Document, directory: str | os.PathLike[str]) -> None:
         from pathlib import Path
 
-        from fewround.client.night_directories import has_job_result, write_published_result
+        from fewround.client.night_directories import (
+            has_job_result,
+            write_held_result,
+            write_published_result,
+        )
 
         path = Path(directory, result["model"], f"{result['delivery']}.json")
         if result["is_expired"] and has_job_result(path, result["job_id"]):
             return
         content = self.download_model_result(result["model"], result["delivery"])
-        if not write_published_result(path, content):
-            self._on_notice(f"{path} keeps an earlier fit of the same model and snapshot.")
+        if result["status"] == "held":
+            write_held_result(path.parent, result["delivery"], content)
+        elif not write_published_result(path, content, result["job_id"], result["is_accepted"]):
+            self._on_notice(f"{path} keeps an earlier job's equal fit of the same snapshot.")
 
 
 def _format_model_path(name: str) -> str:

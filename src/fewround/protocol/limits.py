@@ -44,18 +44,6 @@ def list_broken_limits(changes: RefitChanges) -> list[Limit]:
     return [limit for limit in list_limits(changes) if limit.status == "broken"]
 
 
-def list_broken_deliveries(changes: RefitChanges) -> list[str]:
-    """Return those of several new deliveries that break the limit on the delivery ratio alone."""
-    deliveries = (changes.new_blocks and changes.new_blocks.deliveries) or {}
-    return [
-        name
-        for limit in changes.limits
-        for name, blocks in deliveries.items()
-        if limit.name == "delivery_ratio"
-        and create_limit(limit.name, compute_delivery_ratio(blocks), limit.bound).status == "broken"
-    ]
-
-
 def describe_held_deliveries(deliveries: Iterable[HeldDelivery] | None) -> list[str]:
     """Return a sentence for each held delivery in a result's snapshot. Names are users' text."""
     return [

@@ -1,6 +1,6 @@
 """Registered models, their results and their runs, as the HTTP API and the store have them."""
 
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, NamedTuple
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
@@ -86,9 +86,43 @@ class Hold(Struct, frozen=True):
 
     job_id: str  # of that result
     deliveries: dict[str, str]  # the snapshot of each
-    model_digest: str = ""  # of the specification that broke the limit, without its bounds
     includes_removals: bool = False  # no limit has found the cause in their added files
     previous_snapshot: str = ""  # of the published result; its blocks are never held
+    rate_spread: float = 0.0  # the part of the result's rate change that differs between rows
+    # By delivery that broke no limit by itself after an update: the model's earlier digest.
+    earlier_digests: dict[str, str] = {}
+
+
+class Change(NamedTuple):
+    """What one delivery has changed, as far as that differs from a published snapshot."""
+
+    delivery: str
+    snapshot: str  # that the delivery made
+    previous_snapshot: str  # the published one
+    includes_removals: bool
+    # Only in a hold of release 0.6.0: the sequence up to which that release has published.
+    legacy_sequence: int | None = None
+
+
+class HoldRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One model's hold on one delivery. Its fields are those of the `Hold` that opened it."""
+
+    model: str  # it may have been deleted
+    job_id: str
+    change: Change
+    result_snapshot: str
+    rate_spread: float = 0.0
+    earlier_digest: str = ""
+    is_ended: bool = False
+
+    def describe(self) -> HeldDelivery:
+        return HeldDelivery(delivery=self.change.delivery, model=self.model, job_id=self.job_id)
+
+
+class DatasetHolds(Struct, frozen=True):
+    """One record, so that the holds of an atomic run fit in the transaction of its results."""
+
+    holds: tuple[HoldRecord, ...]
 
 
 class ModelResult(RunTarget, frozen=True, kw_only=True):
@@ -108,6 +142,7 @@ class ModelResult(RunTarget, frozen=True, kw_only=True):
     is_imported: bool = False  # the store has its document, but not its job
     is_expired: bool = False  # it is published, but the store no longer has its document
     row_digest: str | None = None  # of the snapshot of an imported document of the same dataset
+    model_digest: str = ""  # of what the model fitted; empty if it is unknown
     byte_count: int = 0  # of its document
     recorded_at: float = 0.0  # Unix seconds
 
@@ -131,9 +166,11 @@ class ResultImport(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     """One night of an output directory."""
 
     delivery: DeliveryName
-    night: DeliveryName
+    night: DeliveryName | None = None
     content: str | None = None  # the text of its result file
     is_published: bool = False
+    # More than its file's name shows the publication. One that needed an acceptance requires that.
+    is_confirmed: bool = False
     # Without `content`, the snapshot or the idempotency key of its commit.
     commit: Identifier | None = None
     allow_other_model: bool = False  # the result may have another dataset or response
@@ -186,3 +223,4 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     submitter: str | None
     submitter_role: Role = "administer"
     results: tuple[ModelResult, ...] | None = None  # None until it has finished
+    judged_models: tuple[str, ...] = ()  # until then, those whose history has this run's verdict

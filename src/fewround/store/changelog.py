@@ -71,11 +71,11 @@ def create_entry(
 ) -> LogEntry:
     """Return the entry that turns `previous` into `blocks`. `schema` is given if it changes."""
     previous, blocks = pack_blocks(previous), pack_blocks(blocks)
-    removed, updated_count = list[str](), 0
+    removed, updated_count, has_restored_blocks = list[str](), 0, False
     new_identities, empty_ids, is_first = bytearray(), set[str](), not committed_ids
 
     def iterate_updates() -> Iterator[HeldBlock]:
-        nonlocal updated_count
+        nonlocal updated_count, has_restored_blocks
         for key, known, block in blocks.entries.compare_entries(previous.entries):
             if block is None:
                 removed.append(key)
@@ -83,6 +83,8 @@ def create_entry(
             updated_count += 1
             if known is None and (is_first or key not in committed_ids):
                 new_identities.extend(bytes.fromhex(key))
+            elif known is None:
+                has_restored_blocks = True
             if not block.row_count and block.id not in committed_ids:
                 empty_ids.add(block.id)
             yield block
@@ -110,6 +112,7 @@ def create_entry(
         schema=schema,
         request_id=request_id,
         deferred_comparison=deferred_comparison,
+        has_restored_blocks=has_restored_blocks,
     )
     snapshots = dataset.snapshots | {snapshot_id: snapshot}
     dataset = replace(dataset, latest_snapshot=snapshot_id, snapshots=snapshots)

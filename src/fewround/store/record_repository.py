@@ -9,6 +9,7 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from fewround.node import shield_operation
 from fewround.protocol.datasets import StoreRevision
+from fewround.store.audit_lines import AuditLine
 from fewround.store.fenced_store import FencedStore, compress_blob
 from fewround.store.interface import (
     StoreFormatError,
@@ -96,6 +97,7 @@ class RecordRepository:
         *,
         blobs: Mapping[str, bytes] = {},
         use_reserve: bool = False,
+        audit_lines: Sequence[AuditLine] = (),
     ) -> None:
         """Write `records` and new `blobs`, by whole key, and delete `deleted_prefixes` atomically.
 
@@ -104,11 +106,22 @@ class RecordRepository:
         """
         assert self._write_lock.locked()
         compressed = {key: await compress_blob(content) for key, content in blobs.items()}
-        await self._store.write(records, compressed, deleted_prefixes, use_reserve=use_reserve)
+        await self._store.write(
+            records,
+            compressed,
+            deleted_prefixes,
+            use_reserve=use_reserve,
+            further_audit_lines=audit_lines,
+        )
         for prefix in self._records:
             for key in deleted_prefixes:
                 if key.startswith(prefix):
                     self._uncache_records(prefix, key.removeprefix(prefix))
+        self._cache_records(records)
+
+    def _cache_records(self, records: Mapping[str, object]) -> None:
+        """Keep those of the written `records` that belong to a module."""
+        for prefix in self._records:
             for key, record in records.items():
                 if key.startswith(prefix):
                     self._cache_record(prefix, key.removeprefix(prefix), record)

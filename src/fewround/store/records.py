@@ -10,7 +10,7 @@ from fewround.protocol.api import JobStatus
 from fewround.protocol.block_table import Block
 from fewround.protocol.commit import CommitOutcome, SnapshotSummary
 from fewround.protocol.deliveries import DeliveryRecord, RowIdentity
-from fewround.protocol.models import ModelRecord, ModelResult, RunRecord
+from fewround.protocol.models import DatasetHolds, ModelRecord, ModelResult, RunRecord
 from fewround.protocol.schema import Schema
 from fewround.protocol.sources import SharedLocation
 from fewround.protocol.tables import TableState
@@ -31,6 +31,7 @@ FAILURE_PREFIX = "failures/"  # + name/cause: the time of the last such failure
 ATTEMPT_PREFIX = "attempts/"  # + "jobs/": AttemptRecord
 MODEL_PREFIX = "models/"  # + name/: ModelRecord
 MODEL_RESULT_PREFIX = "model-results/"  # + model/digest of the delivery's name/: ModelResult
+HOLD_PREFIX = "holds/"  # + dataset/: DatasetHolds
 RUN_PREFIX = "runs/"  # + dataset/sequence/: RunRecord
 OUTPUT_PREFIX = "outputs/"  # + name/: OutputRecord
 WORKER_PREFIX = "workers/"  # + "all/": WorkerRecord
@@ -157,6 +158,8 @@ class SnapshotRecord(Struct, frozen=True, array_like=True):
     deferred_comparison: DeferredComparison | None = (
         None  # see `coordinator.commits.hashing.deferred`
     )
+    # It adds a block that an earlier snapshot has had. None if an earlier format has committed it.
+    has_restored_blocks: bool | None = None
 
 
 class KeyedCommit(Struct, frozen=True, array_like=True):
@@ -239,6 +242,7 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 # The records of other modules, by prefix. `Repository.get_records` has them in memory, and
 # `write_records` changes them. Backups, restores and `store verify` need no further entry.
 MODULE_RECORD_TYPES: dict[str, type] = {
+    HOLD_PREFIX: DatasetHolds,
     MODEL_PREFIX: ModelRecord,
     MODEL_RESULT_PREFIX: ModelResult,
     OUTPUT_PREFIX: OutputRecord,

@@ -2,9 +2,10 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Collection, Mapping, Sequence
-from contextlib import nullcontext
-from typing import Self
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from contextlib import contextmanager, nullcontext
+from contextvars import ContextVar
+from typing import NamedTuple, Self
 
 from msgspec.structs import replace
 
@@ -14,7 +15,7 @@ from fewround.protocol.deliveries import DeliveryRecord, RowIdentity
 from fewround.protocol.schema import Schema
 from fewround.protocol.sources import SharedLocation
 from fewround.protocol.tables import TableState
-from fewround.store.audit_lines import audit_write
+from fewround.store.audit_lines import AuditLine, audit_write
 from fewround.store.changelog import (
     NO_BLOCKS,
     BlockTable,
@@ -53,6 +54,30 @@ from fewround.store.records import (
 )
 from fewround.store.refusals import RefusalLog
 from fewround.store.snapshot_repository import LoadedTables, SnapshotRepository
+
+
+class FurtherWrite(NamedTuple):
+    """Records of a module that join a write, by whole key."""
+
+    records: Mapping[str, object] = {}
+    audit_lines: Sequence[AuditLine] = ()
+    record_success: Callable[[], None] = lambda: None  # it is called even after a cancellation
+
+
+# It gets the dataset as the commit will save it, and the name of the commit's last delivery.
+_CreateWrite = Callable[[DatasetRecord, str | None], FurtherWrite]
+
+_COMMIT_EXTENSION = ContextVar[_CreateWrite | None]("_COMMIT_EXTENSION", default=None)
+
+
+@contextmanager
+def extend_commit(create_write: _CreateWrite) -> Iterator[None]:
+    """Add records to the write of a commit in this context. An error of theirs prevents it."""
+    token = _COMMIT_EXTENSION.set(create_write)
+    try:
+        yield
+    finally:
+        _COMMIT_EXTENSION.reset(token)
 
 
 class Repository(SnapshotRepository):
@@ -135,6 +160,7 @@ class Repository(SnapshotRepository):
             raise ConflictError(f"Dataset {name!r} changed during the commit. Commit again.")
         if (job := self._jobs.get(request_id or "")) and job.status in FINAL_STATES:
             raise ConflictError(f"Job {job.job_id} is already {job.status}.")
+        extension = _COMMIT_EXTENSION.get()
         added = set(current.members).difference(expected.members)
         previous, blocks = await self.load_blocks(current), pack_blocks(blocks)
         dataset = replace(
@@ -150,7 +176,7 @@ class Repository(SnapshotRepository):
         )
         if blocks.entries == previous.entries and current.latest_snapshot and not schema:
             if deliveries or job or dataset != current:
-                await self._save_commit(dataset, {}, {}, deliveries, time.time(), job)
+                await self._save_commit(dataset, {}, {}, deliveries, time.time(), job, extension)
             return self._datasets[name]
         committed_ids = await self.load_committed_ids(name)
         self._evict_unshared_snapshots(current)
@@ -168,7 +194,7 @@ class Repository(SnapshotRepository):
             row_count=blocks.row_count,
         )
         with audit if entry.snapshot else nullcontext():
-            await self._save_entry(entry, blocks, deliveries, job)
+            await self._save_entry(entry, blocks, deliveries, job, extension)
         if current.latest_snapshot:  # a refit compares the new snapshot with it
             self._cache_snapshot(current, current.latest_snapshot, previous)
         if not blocks.entries.has_same_columns(previous.entries):
@@ -212,6 +238,7 @@ class Repository(SnapshotRepository):
         blocks: PackedBlocks[HeldBlock],
         deliveries: Sequence[DeliveryRecord] = (),
         job: JobStatus | None = None,
+        extension: _CreateWrite | None = None,
     ) -> None:
         name, sequence = entry.dataset.name, entry.dataset.sequence
         records, committed_at = dict[str, object](), time.time()
@@ -223,7 +250,9 @@ class Repository(SnapshotRepository):
             format_sequence_key(prefix, name, sequence): await compress_blob(content)
             for prefix, content in contents
         }
-        await self._save_commit(entry.dataset, records, blobs, deliveries, committed_at, job)
+        await self._save_commit(
+            entry.dataset, records, blobs, deliveries, committed_at, job, extension
+        )
         self._blocks[name] = (sequence, blocks)
 
     async def _save_commit(
@@ -234,6 +263,7 @@ class Repository(SnapshotRepository):
         deliveries: Sequence[DeliveryRecord],
         committed_at: float,
         job: JobStatus | None,
+        extension: _CreateWrite | None,
     ) -> None:
         """Write `dataset`, and give its latest snapshot to `deliveries` and `job`, atomically."""
         snapshot_id = dataset.latest_snapshot
@@ -249,9 +279,15 @@ class Repository(SnapshotRepository):
             dataset = replace(dataset, deliveries=dataset.deliveries | named)
         jobs = {job.job_id: replace(job, snapshot=snapshot_id)} if job else {}
         records |= {f"{JOB_PREFIX}{job_id}/": status for job_id, status in jobs.items()}
-        await self._store.write(records | create_dataset_records(dataset), blobs)
+        further = FurtherWrite()
+        if extension:
+            further = extension(dataset, saved[-1].name if saved else None)
+        records |= create_dataset_records(dataset) | dict(further.records)
+        await self._store.write(records, blobs, further_audit_lines=further.audit_lines)
         self._jobs |= jobs
         self._datasets[dataset.name] = dataset
+        self._cache_records(further.records)
+        further.record_success()
 
 
 def _get_commit_state(dataset: DatasetRecord) -> tuple[object, ...]:

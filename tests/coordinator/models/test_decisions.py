@@ -7,13 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.coordinator.models import decisions
-from fewround.coordinator.models.holds import (
-    ChangeTrace,
-    Step,
-    list_open_holds,
-    select_largest_blocks,
-)
-from fewround.protocol.models import Hold, ModelRecord, RunTarget
+from fewround.coordinator.models.holds import ChangeTrace, Step, apply_results
+from fewround.protocol.models import Change, Hold, ModelRecord, RunTarget
 from fewround.protocol.night_names import split_night_name
 from fewround.protocol.specification import FitOptions, ModelSpecification
 
@@ -42,7 +37,12 @@ def create_result(number, status="published", **fields):
 
 
 def create_step(added="", removed=""):
-    return Step(dict.fromkeys(added, 1), dict.fromkeys(removed, 1))
+    """The blocks a, b, r, s and z have been in earlier snapshots."""
+    return Step(dict.fromkeys(added, 1), dict.fromkeys(removed, 1), set(added) & set("abrsz"))
+
+
+def create_trace(added_ids="", missing_ids=""):
+    return ChangeTrace(Change("2", "s2", "s1", False), 1, frozenset(added_ids), set(missing_ids))
 
 
 @pytest.mark.parametrize(
@@ -50,7 +50,7 @@ def create_step(added="", removed=""):
     [
         ([("c", ""), ("", "ab")], [True, False]),  # a revert
         ([("", "a"), ("", "b")], [True, False]),
-        ([("cd", "ab")], [False]),  # a correction
+        ([("cd", "ab")], [True]),  # a correction, or a rewrite of the same rows
         ([("c", "a")], [True]),  # half of one
         ([("c", "abz"), ("d", "")], [True, True]),  # a compaction with other rows
         ([("c", "az"), ("", "b"), ("", "c")], [True, True, False]),
@@ -58,27 +58,23 @@ def create_step(added="", removed=""):
         ([("c", "z"), ("", "ab")], [True, False]),  # a restatement of other files
         ([("c", "abz"), ("d", "c")], [True, True]),  # a rewrite of the compacted file
         ([("c", "abz"), ("rz", "c")], [True, False]),  # a restore of the earlier files
+        ([("", "ab"), ("c", ""), ("a", "")], [False, False, True]),  # a held file is back
+        ([("c", "ab"), ("", "c"), ("c", "")], [True, False, True]),  # so is its replacement
     ],
 )
 def test_trace_follows_the_held_blocks(steps, expected):
-    trace = ChangeTrace(1, frozenset("ab"), set(), {"r"})
+    trace = create_trace("ab")
     for sequence, step in enumerate(steps, 2):
         trace.apply_step(sequence, create_step(*step))
     covered = [trace.covers_snapshot(sequence) for sequence in range(1, len(steps) + 2)]
     assert covered == [True, *expected]
 
 
-def test_largest_blocks_have_the_replaced_rows():
-    blocks = {"a": 10, "b": 500, "c": 10, "d": 400}
-    assert select_largest_blocks(blocks, 900) == {"b", "d"}
-    assert select_largest_blocks(blocks, 0) == set()
-
-
 def test_held_removal_ends_when_its_blocks_are_back():
-    trace = ChangeTrace(1, frozenset(), set("rs"), set("rs"))
+    trace = create_trace(missing_ids="rs")
     for sequence, added in enumerate("crs", 2):
         trace.apply_step(sequence, create_step(added))
-    assert trace.end_sequence == 4
+    assert list(map(trace.covers_snapshot, range(1, 5))) == [True, True, True, False]
 
 
 def test_only_a_publication_that_covers_the_delivery_ends_its_hold():
@@ -88,8 +84,8 @@ def test_only_a_publication_that_covers_the_delivery_ends_its_hold():
     )
     accepted = decisions.accept_result(later, None)
     for other in (create_result(4), later, replace(accepted, model="b")):
-        assert [hold.delivery for hold in list_open_holds([held, other])] == ["2"]
-    assert list_open_holds([held, accepted]) == []
+        assert [hold.is_ended for hold in apply_results((), [held, other], "ab")] == [False]
+    assert [hold.is_ended for hold in apply_results((), [held, accepted], "ab")] == [True]
 
 
 def test_job_key_changes_with_every_input_of_the_fit():
@@ -120,40 +116,30 @@ def test_published_result_is_final_and_an_atomic_group_waits_for_a_passing_cause
     assert all(new is old for new, old in zip(repeated, results, strict=True))
 
 
-def test_expiry_keeps_the_latest_published_result_and_changes_no_hold():
-    def list_held_names(results):
-        return [hold.delivery for hold in list_open_holds(results)]
-
+def test_expiry_keeps_the_latest_published_result_and_the_later_held_ones():
     generator = random.Random(0)
     for _ in range(500):
-        history = [
-            create_result(number, status, accepted_deliveries=(str(generator.randrange(8)),))
-            for number, status in enumerate(
-                generator.choices(["published", "held", "refused"], k=8)
-            )
-        ]
-        expired, rewritten = decisions.expire_results(history, 2, {"0"})
-        kept = {item.delivery: item for item in history if item not in expired}
-        kept = decisions.sort_results((kept | {item.delivery: item for item in rewritten}).values())
+        statuses = generator.choices(["published", "held", "refused"], k=8)
+        history = [create_result(number, status) for number, status in enumerate(statuses)]
+        expired = decisions.select_expired_results(history, 2, {"0"})
+        kept = [item for item in history if item not in expired]
         assert {"job0", "job6", "job7"} <= {result.job_id for result in kept}
         assert decisions.find_previous_result(kept) == decisions.find_previous_result(history)
-        assert list_held_names(kept) == list_held_names(history)
         later = takewhile(lambda result: result.status != "published", reversed(history))
         later_held = [result.job_id for result in later if result.status == "held"]
         assert set(later_held) <= {result.job_id for result in kept if result.status == "held"}
-        assert len(kept) <= 4 + len({*list_held_names(history), *(x[3:] for x in later_held)})
-        assert decisions.expire_results(kept, 2, {"0"}) == ([], [])
+        assert len(kept) <= 4 + len(later_held)
+        assert decisions.select_expired_results(kept, 2, {"0"}) == []
 
 
 def test_backfill_stays_until_as_many_later_results_are_recorded():
     history = [
         create_result(number, recorded_at=time) for number, time in enumerate([4, 5, 1, 2, 3])
     ]
-    assert decisions.expire_results(history, 2, ())[0] == [history[2]]
+    assert decisions.select_expired_results(history, 2, ()) == [history[2]]
     history.append(create_result(5, recorded_at=6))
-    assert [result.delivery for result in decisions.expire_results(history, 2, ())[0]] == list(
-        "023"
-    )
+    expired = decisions.select_expired_results(history, 2, ())
+    assert [result.delivery for result in expired] == list("023")
 
 
 def test_nights_sort_by_their_numbers():

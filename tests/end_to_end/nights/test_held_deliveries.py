@@ -83,17 +83,23 @@ def test_revert_releases_the_nights_that_followed(portfolio, held_job_id):
     assert list_held_names(portfolio.run("--snapshot", "3", exit_code=3)["a"]) == ["2"]
 
 
-def test_correction_of_the_whole_delivery_is_judged_anew(portfolio, held_job_id):
+def test_correction_inherits_the_hold_until_it_is_accepted(portfolio, held_job_id):
     result = portfolio.run_delivery("3", create_rows(3, 1500, rate=0), remove=["2"], exit_code=3)
     assert list(result["a"]["hold"]["deliveries"]) == ["3"]
-    portfolio.run_delivery("4", create_later_rows(4), remove=["3"])
+    words = portfolio.list_words("--delivery", portfolio.deliver("4", create_later_rows(4), ["3"]))
+    message = portfolio.cluster.run_command(*words, exit_code=3).stderr
+    assert "within its limits" in message
+    portfolio.cluster.run_command(*re.search(r"`fewround (.*?)`", message)[1].split())
+    portfolio.run("--snapshot", "4")
     assert_is_pooled_fit(portfolio.load_fit("4"), portfolio.get_rows())
+    portfolio.run_delivery("5", create_later_rows(5))
 
 
 def test_second_bad_delivery_is_found_after_the_first_is_removed(portfolio, held_job_id):
     result = portfolio.run_delivery("3", create_rows(3, 1500, rate=0), exit_code=3)["a"]
     assert list(result["hold"]["deliveries"]) == ["3"]
-    result = portfolio.run_delivery("4", create_later_rows(4), remove=["2"], exit_code=3)["a"]
+    portfolio.commit_delivery("removal", remove=["2"])
+    result = portfolio.run_delivery("4", create_later_rows(4), exit_code=3)["a"]
     assert list_held_names(result) == ["3"]
 
 
@@ -139,11 +145,20 @@ def test_refused_repetition_keeps_the_hold(portfolio, held_job_id):
     assert list_held_names(result) == ["2"]
 
 
-def test_wider_limits_judge_the_held_delivery_again(portfolio, held_job_id):
-    portfolio.client.update_model(portfolio.get_name("a"), max_delivery_ratio=1e6)
-    portfolio.run("--snapshot", "2")
-    assert portfolio.load_fit("2").result.held_deliveries is None
+@pytest.mark.parametrize("change", ["wider limits", "deletion", "replacement"])
+def test_hold_outlasts_a_change_of_its_model(portfolio, held_job_id, change):
+    model = "b" if change == "replacement" else "a"
+    if change == "wider limits":
+        portfolio.client.update_model(portfolio.get_name("a"), max_delivery_ratio=1e6)
+    else:
+        portfolio.client.delete_model(portfolio.get_name("a"))
+        portfolio.create_model(model)
+    result = portfolio.run("--snapshot", "2", exit_code=3)[model]
+    assert list_held_names(result) == ["2"]
+    portfolio.client.accept_job(result["job_id"])
+    portfolio.create_model("c")
     portfolio.run_delivery("3", create_later_rows(3))
+    assert portfolio.load_fit("3", model).result.held_deliveries is None
 
 
 @pytest.mark.parametrize("cause", ["skipped", "refused", "backlog", "committed backlog"])
@@ -170,7 +185,8 @@ def test_unjudged_delivery_is_not_diluted(portfolio, cause):
 def test_removal_of_a_skipped_bad_delivery_needs_no_acceptance(portfolio):
     portfolio.commit_delivery("2", BAD_ROWS)
     portfolio.run_delivery("3", create_later_rows(3), exit_code=3)
-    portfolio.run_delivery("4", create_later_rows(4), remove=["2"])
+    portfolio.commit_delivery("removal", remove=["2"])
+    portfolio.run_delivery("4", create_later_rows(4))
 
 
 def test_correct_skipped_nights_are_published(portfolio):
@@ -209,7 +225,8 @@ def test_declared_bounds_hold_a_delivery(portfolio):
         True,
         ["3"],
     )
-    portfolio.run_delivery("4", create_rows(4), remove=["3"])
+    portfolio.commit_delivery("removal", remove=["3"])
+    portfolio.run_delivery("4", create_rows(4))
 
 
 @pytest.mark.parametrize("remedy", ["revert", "accept"])
@@ -235,7 +252,7 @@ def test_hold_outlives_the_history(portfolio, held_job_id):
     portfolio.client.revert_delivery(portfolio.dataset, "2")
     for night in (4, 5):
         portfolio.run_delivery(str(night), create_rows(night))
-    wait_until(lambda: portfolio.get_history() == {"2": "refused", "5": "published"})
+    wait_until(lambda: portfolio.get_history() == {"5": "published"})
     wait_until(lambda: held_job_id not in {job["job_id"] for job in portfolio.client.list_jobs()})
     for night in "232":
         assert list_held_names(portfolio.run("--snapshot", night, exit_code=3)["a"]) == ["2"]
@@ -269,7 +286,8 @@ def test_only_the_cause_among_several_deliveries_is_held(portfolio, cause):
     paths = [portfolio.deliver("2", rows), portfolio.deliver("3", create_later_rows(3))]
     result = portfolio.run("--delivery", *paths, exit_code=3)["a"]
     assert list(result["hold"]["deliveries"]) == ["2"]
-    portfolio.run_delivery("4", create_rows(4, 1500), remove=["2"])
+    portfolio.commit_delivery("removal", remove=["2"])
+    portfolio.run_delivery("4", create_rows(4, 1500))
 
 
 def test_only_a_restore_of_a_delta_table_undoes_its_held_rows(cluster, tmp_path):
@@ -320,7 +338,7 @@ def test_repetition_ends_no_hold_of_another_specification(portfolio, held_job_id
     assert list_held_names(portfolio.run("--snapshot", "2", exit_code=3)["a"]) == ["2"]
     bounds = {"age": [18, 90]}
     portfolio.client.update_model(name, where=None, mean_bounds=bounds, max_delivery_ratio=1e6)
-    portfolio.run("--snapshot", "2")
+    assert list_held_names(portfolio.run("--snapshot", "2", exit_code=3)["a"]) == ["2"]
 
 
 @pytest.mark.parametrize("is_first_run", [True, False])
@@ -403,3 +421,58 @@ def test_other_fits_of_the_snapshot_say_so(portfolio, held_job_id):
     run_command("verify", path)
     earlier = portfolio.client.fit(portfolio.dataset, FORMULA, snapshot="1")
     assert earlier.result.held_deliveries is None
+
+
+@pytest.mark.parametrize("fault", ["claims", "areas"])
+def test_correct_night_is_free_once_the_faulty_one_is_reverted(portfolio, fault):
+    portfolio.client.update_model(portfolio.get_name("a"), max_rate_change=0.05)
+    rows = create_rows(2, 40_000)
+    factors = 0 if fault == "claims" else rows.area.map({"A": 2, "B": 1, "C": 0})
+    portfolio.run_delivery("2", rows.assign(claims=rows.claims * factors), exit_code=3)
+    result = portfolio.run_delivery("3", create_later_rows(3), exit_code=3)["a"]
+    assert portfolio.read_result("3")["changes"]["exceeds_max_rate_change"]
+    assert (list_held_names(result), result["hold"]) == (["2"], None)
+    portfolio.client.revert_delivery(portfolio.dataset, "2")
+    portfolio.run_delivery("4", create_later_rows(4))
+
+
+@pytest.mark.parametrize("rate", [0.6, 0.75])
+def test_undone_update_frees_only_a_delivery_that_broke_no_limit_by_itself(portfolio, rate):
+    name = portfolio.get_name("a")
+    portfolio.client.update_model(name, "claims ~ 1", max_rate_change=0.05)
+    portfolio.run_delivery("2", create_rows(2, 30_000, rate), exit_code=3)
+    portfolio.client.update_model(name, FORMULA)
+    portfolio.run_delivery("3", create_rows(3, 200_000), exit_code=3 * (rate != 0.6))
+    assert not portfolio.read_result("3")["changes"]["exceeds_max_rate_change"]
+    assert ("held_deliveries" in portfolio.read_result("3")) == (rate != 0.6)
+
+
+def test_hold_applies_to_the_other_models_of_its_own_run(portfolio):
+    portfolio.create_model("passed", "claims ~ 1", max_delivery_ratio=1e6)
+    portfolio.run("--snapshot", "1")
+    portfolio.client.update_model(
+        portfolio.get_name("a"), "claims ~ C(area) + s(age) + s(exposure)"
+    )  # slower
+    portfolio.create_model("new", "claims ~ 1")
+    portfolio.create_model("unlimited", "claims ~ 1", max_rate_change=None)
+    results = portfolio.run_delivery("2", BAD_ROWS, exit_code=3)
+    assert {model for model in results if results[model]["status"] == "held"} == {"a", "new"}
+    for model in ("passed", "new", "unlimited"):
+        assert list_held_names(portfolio.read_result("2", model)) == ["2"]
+    assert portfolio.run("--snapshot", "2", exit_code=3) == results
+
+
+def test_delivery_of_the_same_night_ends_no_hold(portfolio):
+    for name, rows in (("2", BAD_ROWS), ("3", create_later_rows(3))):
+        portfolio.deliver(name, rows)
+        portfolio.run("--name", name, "--night", "night-2", exit_code=3)
+
+
+def test_import_does_not_publish_a_held_result_that_was_fitted_again(portfolio, held_job_id):
+    name, path = portfolio.get_name("a"), portfolio.directory / "2.json"
+    path.write_bytes(portfolio.client.download_model_result(name, "2"))
+    job_id = portfolio.run("--snapshot", "2", "--new-fit", exit_code=3)["a"]["job_id"]
+    [result] = portfolio.client.import_nights(name, path.parent)
+    assert (result["status"], result["job_id"]) == ("held", job_id)
+    portfolio.create_model("b")
+    assert portfolio.client.import_nights(portfolio.get_name("b"), path.parent)[0]["hold"]

@@ -66,7 +66,7 @@ def test_incremental_night_needs_the_preceding_night(nights):
 def test_committed_night_keeps_its_snapshot_beside_the_next_delivery(nights, held):
     nights.write_file(3)
     assert "conflicting_delivery" in nights.run_night(2, listed=[1, 2, 3], exit_code=3)
-    assert nights.run_night(2, "--json")["row_count"] == 2 * ROW_COUNT
+    assert nights.accept_night(2, "--json")["row_count"] == 2 * ROW_COUNT
 
 
 def test_interrupted_night_is_published_with_its_own_rows(nights):
@@ -86,7 +86,7 @@ def test_correction_needs_a_new_key_and_supersedes_the_first_call(nights, held):
     assert "has corrected" in nights.run_night(2, exit_code=3)
     assert nights.read_held_result(2) == expected != held
     latest = nights.describe_dataset()["snapshot"]
-    assert nights.run_night(2, *CORRECTION)["manifest"]["snapshot"] == latest
+    assert nights.accept_night(2, *CORRECTION)["manifest"]["snapshot"] == latest
     nights.write_file(3)
     assert nights.run_night(3, "--incremental", listed=[3])["row_count"] == 3 * ROW_COUNT
 
@@ -109,13 +109,14 @@ def test_correction_of_one_file_judges_the_nights_other_files_again(nights):
     for name in (20, 21):
         nights.write_file(name, rate=0)
     nights.run_night(2, count_rows(4), exit_code=3)
-    for name, exit_code in ((20, 3), (21, 0)):
+    for name in (20, 21):
         nights.write_file(name)
         options = count_rows(4), f"--remove={name}.parquet", f"--idempotency-key={name}"
-        result = nights.run_night(2, *options, exit_code=exit_code)
-    assert "held_deliveries" not in result
+        message = nights.run_night(2, *options, exit_code=3)
+        assert ("within its limits" in message) == (name == 21)
+    nights.accept_night(2, *options)
     nights.write_file(3)
-    nights.run_night(3, count_rows(5))
+    assert "held_deliveries" not in nights.run_night(3, count_rows(5))
 
 
 def test_refused_correction_stops_the_first_call_until_it_is_abandoned(nights):
@@ -140,7 +141,7 @@ def test_reviewed_result_stays_until_it_is_accepted(nights, held):
 
 def test_accepted_job_does_not_replace_a_correction(nights, held):
     nights.write_file(2, seed=20)
-    result = nights.run_night(2, *CORRECTION, ACCEPT_JOB=held["job_id"])
+    result = nights.accept_night(2, *CORRECTION, ACCEPT_JOB=held["job_id"])
     assert result["manifest"]["snapshot"] != held["manifest"]["snapshot"]
 
 
@@ -153,14 +154,14 @@ def test_limits_apply_in_a_new_directory(nights, loss):
         nights.output_directory = shutil.copytree(nights.output_directory, moved, ignore=ignored)
     nights.write_file(2)
     assert "ACCEPT_JOB" in nights.run_night(2, exit_code=3, **STRICT_LIMIT)
-    assert "refit" in nights.run_night(2, "--json")["manifest"]
+    assert "refit" in nights.accept_night(2, "--json")["manifest"]
 
 
 def test_new_fit_and_changed_model_keep_the_limits(nights):
     nights.write_file(2, rate=0)
     for variables in ({}, {"NEW_FIT": "1"}):
         assert "2.parquet" in nights.run_night(2, exit_code=3, **variables)
-    assert "refit" in nights.run_night(2, MAX_DELIVERY_RATIO="1e6")["manifest"]
+    assert "refit" in nights.accept_night(2, MAX_DELIVERY_RATIO="1e6")["manifest"]
     assert "refit" not in nights.run_night(3, count_rows(2), NEW_FIT="1")["manifest"]
     (nights.directory / "model.toml").write_text('formula = "claims ~ 1"\nexposure = "exposure"\n')
     nights.run_night(4, count_rows(2), exit_code=3, MAX_RATE_CHANGE="0.01")
@@ -253,7 +254,7 @@ def test_committed_night_keeps_its_version_of_a_delta_table(cluster, tmp_path, h
     if has_deletion:
         DeltaTable(nights.root).delete("claims > 0")
     write_deltalake(nights.root, create_rows(3, ROW_COUNT), mode="append")
-    assert nights.run_night(2)["row_count"] == 2 * ROW_COUNT
+    assert nights.accept_night(2)["row_count"] == 2 * ROW_COUNT
 
 
 def test_night_of_another_dataset_is_fitted_anew_against_the_last_one(nights):
@@ -262,7 +263,7 @@ def test_night_of_another_dataset_is_fitted_anew_against_the_last_one(nights):
     nights.cluster.client.create_dataset(nights.dataset, 1)
     nights.write_file(2)
     nights.run_night(2, count_rows(1), exit_code=3, **STRICT_LIMIT)
-    result = nights.run_night(2, count_rows(1))
+    result = nights.accept_night(2, count_rows(1))
     assert (result["row_count"], result["changes"]["previous_job_id"]) == (ROW_COUNT, first_id)
 
 

@@ -153,3 +153,75 @@ def test_import_recovers_the_results_that_a_restore_has_lost(tmp_path, recovery,
         assert ("lost delivery or revert" in (result["message"] or "")) == bool(exit_code)
         assert portfolio.read_result("4")["manifest"]["refit"]["job_id"] == expected
         assert list(portfolio.get_history()) == ["1", "2", "3", "4"]
+
+
+@pytest.fixture
+def restorable(tmp_path):
+    """A portfolio with its own cluster, whose model `a` has published delivery 1."""
+    (tmp_path / "data/w0").mkdir(parents=True)
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        created = Portfolio(cluster, tmp_path)
+        created.create_model("a", max_rate_change=0.05)
+        created.run_delivery("1", create_rows(1, 20_000))
+        yield created
+
+
+def import_results(portfolio):
+    return portfolio.client.import_nights(portfolio.get_name("a"), portfolio.get_path("1").parent)
+
+
+@pytest.mark.parametrize("recovery", ["singly", "import first", "one scan"])
+def test_recovery_restores_a_hold(restorable, recovery):
+    portfolio, backup_path = restorable, restorable.directory / "backup.zip"
+    portfolio.cluster.back_up_store(backup_path)
+    paths = []
+    for name, rows in (("2", create_rows(2, 20_000, 0.7)), ("3", create_rows(3, 80_000))):
+        paths.append(portfolio.deliver(name, rows))
+        portfolio.run("--delivery", paths[-1], exit_code=3)
+    portfolio.cluster.restore_store(backup_path)
+    if recovery == "import first":
+        import_results(portfolio)
+    if recovery == "one scan":
+        portfolio.client.commit_dataset(portfolio.dataset, expect_rows=120_000)
+        portfolio.previous = None
+    for path in () if recovery == "one scan" else paths:
+        portfolio.client.commit_dataset(portfolio.dataset, delivery=path)
+    import_results(portfolio)
+    result = portfolio.run_delivery("4", create_rows(4), exit_code=3)["a"]
+    assert "within its limits" in result["message"]
+    portfolio.client.accept_job(result["job_id"])
+    portfolio.run_delivery("5", create_rows(5))
+
+
+@pytest.mark.parametrize("evidence", ["export", "successor"])
+@pytest.mark.parametrize("has_hold", [False, True])
+def test_recovery_restores_an_acceptance(restorable, evidence, has_hold):
+    portfolio, paths = restorable, [restorable.deliver("2", create_rows(2, 20_000, 0.7))]
+    portfolio.cluster.back_up_store(portfolio.directory / "False.zip")
+    job_id = portfolio.run("--delivery", paths[0], exit_code=3)["a"]["job_id"]
+    portfolio.cluster.back_up_store(portfolio.directory / "True.zip")
+    portfolio.client.accept_job(job_id)
+    if evidence == "successor":
+        paths.append(portfolio.deliver("3", create_rows(3, rate=0.65)))
+    portfolio.run("--delivery", paths[-1])
+    portfolio.cluster.restore_store(portfolio.directory / f"{has_hold}.zip")
+    for path in paths:
+        portfolio.client.commit_dataset(portfolio.dataset, delivery=path)
+    import_results(portfolio)
+    assert list(portfolio.get_history().values()) == ["published"] * (1 + len(paths))
+    portfolio.run_delivery("4", create_rows(4, rate=0.65))
+
+
+def test_recovery_orders_results_without_names_by_time(restorable):
+    portfolio, job_ids = restorable, []
+    portfolio.cluster.back_up_store(portfolio.directory / "backup.zip")
+    for night in range(2, 8):
+        portfolio.deliver(str(night), create_rows(night))
+        job_ids.append(portfolio.run()["a"]["job_id"])
+    portfolio.cluster.restore_store(portfolio.directory / "backup.zip")
+    portfolio.client.commit_dataset(portfolio.dataset, expect_rows=len(portfolio.get_rows()))
+    import_results(portfolio)
+    results = portfolio.client.list_model_results(portfolio.get_name("a"))
+    assert [result["job_id"] for result in reversed(results)][1:] == job_ids
+    portfolio.deliver("8", create_rows(8))
+    portfolio.run()

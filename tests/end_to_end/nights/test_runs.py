@@ -293,7 +293,7 @@ def test_jobs_of_replaced_results_expire_too(portfolio):
     portfolio.client.update_model(name, max_rate_change=1e-9, keep_count=1)
     portfolio.run_delivery("2", create_rows(2), exit_code=3)
     portfolio.client.update_model(name, max_rate_change=0.2)
-    portfolio.run("--snapshot", "2")
+    portfolio.client.accept_job(portfolio.run("--snapshot", "2", exit_code=3)["a"]["job_id"])
     job_id = portfolio.run_delivery("3", create_rows(3))["a"]["job_id"]
     wait_until(
         lambda: [job["job_id"] for job in list_jobs(portfolio) if job["model"] == name] == [job_id]

@@ -22,7 +22,7 @@ from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.http.routes import create_description_response, get_dataset_name
 from fewround.coordinator.jobs.output_records import list_held_outputs, list_output_holders
 from fewround.coordinator.leadership.leader import Leader
-from fewround.coordinator.models.records import format_run_prefix
+from fewround.coordinator.models.records import list_dataset_prefixes
 from fewround.placement.erased_rows import Erasure, add_remaining_rows
 from fewround.protocol.commit import CommitOutcome, DatasetDescription
 from fewround.protocol.datasets import Snapshot
@@ -224,7 +224,7 @@ async def _alter_dataset(request: web.Request, leader: Leader) -> web.Response:
 async def _delete_dataset(request: web.Request, leader: Leader) -> web.Response:
     check = partial(check_deletion, leader.repository, parent=request.query.get("parent"))
     async with _change_dataset(request, leader, "dataset_deleted") as name:
-        await leader.repository.delete_dataset(name, check, [format_run_prefix(name)])
+        await leader.repository.delete_dataset(name, check, list_dataset_prefixes(name))
         leader.under_replicated_counts.pop(name, None)
         leader.missing_counts.pop(name, None)
         leader.single_zone_counts.pop(name, None)

@@ -136,7 +136,9 @@ async def _list_results(request: web.Request, leader: Leader) -> web.Response:
 async def _import_result(request: web.Request, leader: Leader) -> web.Response:
     night: ResultImport = await read_body(request, leader)
     name, submitter = request.match_info["name"], get_submitter(request)
-    return create_json_response(await leader.runs.models.import_result(name, night, submitter))
+    return create_json_response(
+        await leader.runs.models.imports.import_result(name, night, submitter.name)
+    )
 
 
 async def _get_document(request: web.Request, leader: Leader) -> web.Response:

@@ -164,6 +164,25 @@ class JobService:
     def list_usages(self) -> list[JobUsage]:
         return [job.usage for job in self.active.values()]
 
+    def list_run_tasks(self) -> list[asyncio.Task[None]]:
+        """Return the task of each unfinished job that a run has submitted."""
+        jobs = self._repository.jobs
+        return [job.task for key, job in self.active.items() if key in jobs and jobs[key].model]
+
+    def raise_priority(self, job_id: str, priority: int) -> None:
+        """Let an unfinished job run with at least `priority`, during this leadership."""
+        if job := self.active.get(job_id):
+            job.priority = max(job.priority, priority)
+            if job.execution:
+                job.execution.raise_priority(priority)
+
+    def is_delayed(self, job_id: str, readable: Snapshot | None = None) -> bool:
+        """Return whether the job lacks rows. With `readable`, those must not be that snapshot's."""
+        run = self._driver.core.jobs.get(job_id)
+        if run is None or readable is None:
+            return bool(run and run.delay_reason)
+        return run.is_delayed_by_other_rows(readable)
+
     def get_status(self, job_id: str) -> JobStatus:
         status = catalog.get_job(self._repository, job_id)
         job = self.active.get(job_id)
@@ -177,7 +196,7 @@ class JobService:
             return abbreviate_status(job.execution.describe_progress(status))
         return status
 
-    async def wait_for_job(self, job_id: str, timeout: float) -> JobStatus:
+    async def wait_for_job(self, job_id: str, timeout: float | None) -> JobStatus:
         """Return the job's status when it is final, or after `timeout` seconds."""
         if job := self.active.get(job_id):
             with suppress(TimeoutError):
@@ -236,7 +255,7 @@ class JobService:
         status = self._repository.jobs.get(job_id)
         if job.is_committing and status and self._driver.core.is_awaiting_members(status.dataset):
             return True
-        is_paused = run and (run.delay_reason or not run.is_admitted)
+        is_paused = run and (run.delay_reason or run.is_paused or not run.is_admitted)
         is_following = job.execution and job.execution.followed_execution
         return bool(is_paused or is_following or job.store_problem or job.commit_delay)
 
@@ -245,6 +264,7 @@ class JobService:
     ) -> ActiveJob:
         job = ActiveJob(self._create_task(self._run_job(status, submission)), usage)
         self.active[status.job_id] = job
+        job.priority = status.priority
         job.task.add_done_callback(lambda _: self.active.pop(status.job_id).finished.set())
         return job
 
@@ -275,7 +295,7 @@ class JobService:
             await self._deferred_comparisons.check_snapshot(status.dataset, status.snapshot)
             assert job.execution
             manifest = replace(result.manifest, submitter=status.submitter)
-            held = await self.lineage.list_held_deliveries(status)
+            held = await self.lineage.list_held_deliveries(status.dataset, status.snapshot) or None
             result = replace(result, commit=job.commit, manifest=manifest, held_deliveries=held)
             schedule_preparation(self._repository, self._driver, status, job.execution)
             await job.retry_while_full(
@@ -354,7 +374,7 @@ class JobService:
             committed_at=record.summary.committed_at if record else 0.0,
             is_scanned=has_commit or follows_scan or is_committed is not None,
             scanned_workers=self.active[status.job_id].scanned_workers,
-            priority=status.priority,
+            priority=self.active[status.job_id].priority,
             submitted_at=status.submitted_at,
             delay_timeout=submission.delay_timeout,
             age=self.active[status.job_id].age,

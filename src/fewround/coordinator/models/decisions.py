@@ -5,9 +5,9 @@ from typing import Any, NamedTuple
 
 import msgspec
 import xxhash
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
-from fewround.coordinator.models.holds import OpenHold, list_accepted_deliveries, list_open_holds
+from fewround.coordinator.models.holds import compute_model_digest
 from fewround.errors import abbreviate_names
 from fewround.protocol.api import FitSubmission, JobStatus, RefitSubmission
 from fewround.protocol.deliveries import DeliveryRecord
@@ -19,7 +19,14 @@ from fewround.protocol.limits import (
     list_broken_limits,
     list_findings,
 )
-from fewround.protocol.models import Hold, ModelRecord, ModelResult, RunRequest, RunTarget
+from fewround.protocol.models import (
+    Hold,
+    HoldRecord,
+    ModelRecord,
+    ModelResult,
+    RunRequest,
+    RunTarget,
+)
 from fewround.protocol.night_names import split_night_name
 from fewround.protocol.results import RefitChanges
 from fewround.protocol.saved_fits import SavedFit
@@ -27,7 +34,9 @@ from fewround.store.records import DatasetRecord
 
 _UNNAMED_SEQUENCE = -1  # of a snapshot without a delivery; it precedes the snapshot's deliveries
 _IMPORTED_SEQUENCE = -2  # of a night that is no delivery, and of a snapshot that the store lacks
-_RATE_LIMITS = ("mean_rate_change", "rms_rate_change")
+# A result whose commit a restore has lost follows the deliveries of the last snapshot before its
+# job. This plus the job's time in milliseconds is its sequence among those.
+LOST_SEQUENCE = 2**48
 _MAXIMUM_MESSAGE_LENGTH = 2000  # every result stays in memory; its job has the whole message
 
 
@@ -38,10 +47,15 @@ class FitPlan(NamedTuple):
     previous: ModelResult | None
     is_refit: bool
 
+    @property
+    def has_limits(self) -> bool:
+        return self.previous is not None and self.model.has_limits
+
 
 def compute_order(target: RunTarget) -> tuple[Any, ...]:
     """Return the key that sorts deliveries in the order of their commits."""
-    return target.position, split_night_name(target.delivery)
+    has_own_position = target.position[1] >= 0
+    return target.position, () if has_own_position else split_night_name(target.delivery)
 
 
 def sort_results(results: Iterable[ModelResult]) -> list[ModelResult]:
@@ -88,11 +102,15 @@ def create_result(model: ModelRecord, target: RunTarget, **fields: Any) -> Model
 def find_previous_result(
     history: Sequence[ModelResult], target: RunTarget | None = None
 ) -> ModelResult | None:
-    """Return the latest published result in the sorted `history` that precedes `target`."""
+    """Return the latest published result in the sorted `history` that precedes `target`.
+
+    No limit can be computed against one whose commit is lost, so any other is preferred to it.
+    """
     published = (result for result in reversed(history) if result.status == "published")
     if target is None:
         return next(published, None)
-    return next((item for item in published if compute_order(item) < compute_order(target)), None)
+    earlier = [item for item in published if compute_order(item) < compute_order(target)]
+    return min(earlier, key=lambda item: item.position[1] >= LOST_SEQUENCE, default=None)
 
 
 def may_become_previous(
@@ -114,12 +132,16 @@ def format_job_key_prefix(model: ModelRecord, delivery: str | None = None) -> st
     return f"run-{model.id}-{xxhash.xxh3_64_hexdigest(delivery.encode()) if delivery else ''}"
 
 
-def compute_job_key(plan: FitPlan, target: RunTarget) -> str:
-    """Return an idempotency key that changes exactly if the job's result could."""
+def compute_job_key(plan: FitPlan, target: RunTarget, stale_job_id: str | None = None) -> str:
+    """Return an idempotency key that changes exactly if the job's result could.
+
+    `stale_job_id` is a job of `plan` whose document lacks a hold that has opened since.
+    """
     model, previous_job_id = plan.model, plan.previous and plan.previous.job_id
     fields = (
         *(model.version, model.max_rate_change, model.max_delivery_ratio),
         *(target.delivery, target.snapshot, previous_job_id, plan.is_refit),
+        *filter(None, [stale_job_id]),
     )
     digest = xxhash.xxh3_128_hexdigest(msgspec.json.encode(fields))
     return f"{format_job_key_prefix(model, target.delivery)}-{digest}"
@@ -161,100 +183,36 @@ def describe_unsuccessful_job(model: ModelRecord, target: RunTarget, job: JobSta
     return create_result(model, target, job_id=job.job_id, **fields)
 
 
-def compute_model_digest(model: ModelRecord) -> str:
-    """A later option than `frozen_refits` counts only if it is set, since holds are stored."""
-    options = asdict(replace(model.model, mean_bounds=None, attachments=None))
-    later = list(options)[list(options).index("frozen_refits") + 1 :]
-    counted = {key: x for key, x in options.items() if x is not None or key not in later}
-    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(counted))
-
-
-def is_judged_again(hold: OpenHold, model: ModelRecord, target: RunTarget) -> bool:
-    """Return whether a run of `target` with a previous result applies the limits to `hold` anew.
-
-    A changed specification may ignore the rows or the column at fault, so it ends no hold.
-    """
-    holder = hold.holder
-    if holder.model == model.name and hold.model_digest != compute_model_digest(model):
-        return False
-    is_correction = target.night is not None and holder.night == target.night
-    return is_correction or target.delivery in (hold.delivery, holder.delivery)
-
-
-def select_applicable_holds(
-    holds: Iterable[OpenHold], plan: FitPlan, target: RunTarget, dataset: DatasetRecord
-) -> list[OpenHold]:
-    """Return those of `holds`, which cover the target's snapshot, that stop the model of `plan`.
-
-    Another model's hold applies only if this model has limits, and has not passed that delivery.
-    """
-
-    def is_applicable(hold: OpenHold) -> bool:
-        if plan.previous is None:
-            return hold.holder.model == plan.model.name or plan.model.has_limits
-        if is_judged_again(hold, plan.model, target):
-            return False
-        is_passed = dataset.snapshots[hold.change.snapshot].sequence <= plan.previous.position[0]
-        return hold.holder.model == plan.model.name or (plan.model.has_limits and not is_passed)
-
-    return list(filter(is_applicable, holds))
-
-
-def list_blamed_paths(changes: RefitChanges) -> set[str]:
-    """Return the files that break a declared bound."""
-    return {mean.path for limit in list_broken_limits(changes) for mean in limit.means or ()}
-
-
-def has_broken_rate(changes: RefitChanges) -> bool:
-    """Return whether a limit on all rows is broken, which any new delivery may have caused."""
-    return any(limit.name in _RATE_LIMITS for limit in list_broken_limits(changes))
-
-
-def is_cause_in_additions(changes: RefitChanges) -> bool:
-    return any(limit.files or limit.means for limit in list_broken_limits(changes))
-
-
 def judge_result(
     plan: FitPlan,
     target: RunTarget,
-    job_id: str,
     changes: RefitChanges | None,
-    holds: Sequence[OpenHold],
+    holds: Sequence[HoldRecord],
+    new_hold: Hold,
     dataset: DatasetRecord,
-    causes: dict[str, str],
 ) -> ModelResult:
-    """Return the result of a verified fit.
-
-    `holds` cover the target's snapshot. `causes` has the snapshot of each delivery that may have
-    broken a limit, or that brings back held rows.
-    """
-    applicable = select_applicable_holds(holds, plan, target, dataset)
-    held = tuple(hold.describe() for hold in applicable)
+    """Return the result of a verified fit, which `holds` stop. `new_hold` may be empty."""
+    causes = new_hold.deliveries
+    held = tuple(
+        hold.describe()
+        for hold in holds
+        if not (hold.model == plan.model.name and hold.change.delivery in causes)
+    )
     broken = list_broken_limits(changes) if changes else []
-    own = tuple(hold.delivery for hold in holds if hold.holder.model == plan.model.name)
+    fields = {"job_id": new_hold.job_id, "model_digest": compute_model_digest(plan.model)}
     if not (held or broken or causes):
-        fields = {"status": "published", "job_id": job_id, "accepted_deliveries": own}
-        return create_result(plan.model, target, **fields)
-    sentences, new_hold = [], None
+        return create_result(plan.model, target, status="published", **fields)
+    sentences = [] if broken or not changes else ["The result is within its limits."]
     if held:
         names = abbreviate_names(dict.fromkeys(repr(item.delivery) for item in held))
         models = abbreviate_names(dict.fromkeys(repr(item.model) for item in held))
         sentences.append(
-            f"The snapshot may have the changes of delivery {names}, which {models} holds."
+            f"The snapshot may have the changes of delivery {names}, which {models} holds. "
+            "Files that replace held files inherit their hold."
         )
-    held_names = {item.delivery for item in held}
-    if causes := {name: key for name, key in causes.items() if name not in held_names}:
-        includes_removals = bool(changes and broken and not is_cause_in_additions(changes))
-        digest, previous = (
-            compute_model_digest(plan.model),
-            plan.previous and plan.previous.snapshot,
-        )
-        new_hold = Hold(job_id, causes, digest, includes_removals, previous or "")
+    if causes and (held or list(causes) != [target.delivery]):
         names = abbreviate_names(map(repr, causes))
-        if not broken:
-            sentences.append(f"Delivery {names} brings back files of a held delivery.")
-        elif held or list(causes) != [target.delivery]:
-            sentences.append(f"The cause may be in {names}. Each is held until accepted or undone.")
+        sentences.append(f"The cause may be in {names}. Each is held until accepted or undone.")
     if plan.previous and plan.previous.snapshot not in dataset.snapshots:
         sentences.append(
             f"The store has no snapshot with the rows of the previous result "
@@ -266,13 +224,10 @@ def judge_result(
         plan.model,
         target,
         status="held",
-        job_id=job_id,
         message="\n".join(sentences),
-        hold=new_hold,
+        hold=new_hold if causes else None,
         held_deliveries=held,
-        accepted_deliveries=tuple(
-            dict.fromkeys([*own, *(new_hold.deliveries if new_hold else ())])
-        ),
+        **fields,
     )
 
 
@@ -324,23 +279,11 @@ def merge_results(
                 message=f"The run is atomic, and {names} has no published result.",
                 is_transient=all(cause.is_transient for cause in causes),
             )
-        if existing and result.status != "published":  # only a publication ends a hold
-            result = replace(result, hold=_merge_holds(existing.hold, result.hold))
         if existing and replace(result, recorded_at=existing.recorded_at) == existing:
             results.append(existing)
         else:
             results.append(replace(result, recorded_at=now))
     return results
-
-
-def _merge_holds(earlier: Hold | None, later: Hold | None) -> Hold | None:
-    if not (earlier and later):
-        return earlier or later
-    return replace(
-        later,
-        deliveries=earlier.deliveries | later.deliveries,
-        includes_removals=earlier.includes_removals or later.includes_removals,
-    )
 
 
 def accept_result(result: ModelResult, submitter: str | None) -> ModelResult:
@@ -356,48 +299,21 @@ def accept_result(result: ModelResult, submitter: str | None) -> ModelResult:
     )
 
 
-def expire_results(
+def select_expired_results(
     history: Sequence[ModelResult], keep_count: int, needed_deliveries: Collection[str]
-) -> tuple[list[ModelResult], list[ModelResult]]:
-    """Return the results beyond the latest `keep_count` of the sorted `history`, and the rewritten.
+) -> list[ModelResult]:
+    """Return the results beyond the latest `keep_count` of the sorted `history`.
 
     The `keep_count` that were recorded last stay too, so that a backfill's result can be exported.
     The latest published result, the later held ones and `needed_deliveries` never expire.
-    Any other hold loses only its document.
     """
     orders = history, sorted(history, key=lambda result: result.recorded_at)
-    latest = {item.delivery for order in orders for item in order[-keep_count:]}
+    kept = {item.delivery for order in orders for item in order[-keep_count:]}
     published = find_previous_result(history)
     first_later_index = history.index(published) + 1 if published else 0
-    holders = {hold.holder.delivery for hold in list_open_holds(history)}
-    later_held = {item.delivery for item in history[first_later_index:] if item.status == "held"}
-    expired = {
-        result.delivery: result
-        for result in history
-        if result.delivery not in latest
-        and result is not published
-        and result.delivery not in later_held
-        and not (result.delivery in holders and not result.job_id)
-        and result.delivery not in needed_deliveries
-    }
-    accepted = {name for _, name in list_accepted_deliveries(expired.values())}
-    rewritten = []
-    for result in history:
-        if not result.hold or result.delivery in expired.keys() - holders:
-            continue
-        remaining = {
-            key: item for key, item in result.hold.deliveries.items() if key not in accepted
-        }
-        kept = replace(
-            result, hold=replace(result.hold, deliveries=remaining) if remaining else None
-        )
-        if result.delivery in expired:
-            message = "The result was held, and has expired. Its delivery is still held."
-            kept = replace(kept, status="refused", job_id=None, message=message, byte_count=0)
-            kept = replace(kept, held_deliveries=(), accepted_deliveries=())
-        if kept != result:
-            rewritten.append(kept)
-    return list(expired.values()), rewritten
+    kept.update(item.delivery for item in history[first_later_index:] if item.status == "held")
+    kept.update(needed_deliveries)
+    return [item for item in history if item.delivery not in kept and item is not published]
 
 
 def find_night_conflict(

@@ -1,11 +1,23 @@
-"""The rule of a hold: it lasts until its delivery's change is undone or accepted. No I/O."""
+"""The rules of holds. No I/O; docs/nights.md states them for users.
 
-from collections.abc import Iterable, Mapping, Sequence
+1. A result that breaks a limit opens a hold on each delivery that may be its cause.
+2. A hold covers every snapshot that may have that delivery's change. A commit that replaces held
+   blocks inherits it, so only a removal without a replacement undoes the change.
+3. A hold stops its model, and each other model with limits that has not judged the delivery.
+4. A hold ends by an acceptance. It belongs to the dataset, and outlasts its model and its result.
+"""
+
+from bisect import bisect
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from fewround.protocol.models import ModelResult
-from fewround.protocol.results import HeldDelivery
+import msgspec
+import xxhash
+from msgspec.structs import replace
+
+from fewround.protocol.models import Change, HoldRecord, ModelRecord, ModelResult, RunTarget
+from fewround.store.records import DatasetRecord
 
 
 class Step(NamedTuple):
@@ -13,115 +25,139 @@ class Step(NamedTuple):
 
     added: Mapping[str, int]
     removed: Mapping[str, int]
-    # A table's log has removed blocks. Unlike a producer, it does not state a correction.
-    is_table_change: bool = False
-
-
-class Change(NamedTuple):
-    """What one delivery has changed, as far as that differs from a published snapshot."""
-
-    delivery: str
-    snapshot: str  # that the delivery made
-    previous_snapshot: str  # the published one
-    includes_removals: bool
-
-
-class OpenHold(NamedTuple):
-    """One delivery that the hold of `holder` names, and that its model has not accepted."""
-
-    holder: ModelResult
-    change: Change
-    model_digest: str
-
-    @property
-    def delivery(self) -> str:
-        return self.change.delivery
-
-    def describe(self) -> HeldDelivery:
-        job_id = self.holder.hold.job_id if self.holder.hold else ""
-        return HeldDelivery(delivery=self.delivery, model=self.holder.model, job_id=job_id)
-
-
-def list_accepted_deliveries(results: Iterable[ModelResult]) -> set[tuple[str, str]]:
-    """Return each model with each delivery that one of its published `results` has settled."""
-    published = (result for result in results if result.status == "published")
-    return {(result.model, name) for result in published for name in result.accepted_deliveries}
-
-
-def list_open_holds(results: Sequence[ModelResult]) -> list[OpenHold]:
-    holders = [result for result in results if result.hold]
-    accepted = list_accepted_deliveries(results) if holders else set()
-    return [
-        OpenHold(
-            holder,
-            Change(delivery, snapshot, hold.previous_snapshot, hold.includes_removals),
-            hold.model_digest,
-        )
-        for holder in holders
-        if (hold := holder.hold)
-        for delivery, snapshot in hold.deliveries.items()
-        if (holder.model, delivery) not in accepted
-    ]
-
-
-def select_largest_blocks(row_counts: Mapping[str, int], row_count: int) -> set[str]:
-    """Return the ids of the fewest blocks that have `row_count` rows together."""
-    selected = set()
-    for block_id in sorted(row_counts, key=lambda key: (-row_counts[key], key)):
-        if row_count <= 0:
-            break
-        selected.add(block_id)
-        row_count -= row_counts[block_id]
-    return selected
+    restored_ids: Set[str] = frozenset()  # those of `added` that an earlier snapshot has had
+    is_legacy: bool = False  # a release before 0.7.0 committed it, and it changed no Delta table
 
 
 @dataclass(slots=True)
 class ChangeTrace:
-    """One delivery's change, followed through the later commits until it is undone.
+    """One delivery's change, followed through the later commits."""
 
-    It is undone once no block can have its rows, and every block of `missing_ids` is back.
-    """
-
+    change: Change
     sequence: int  # of the last snapshot that it has followed
     added_ids: frozenset[str]
     missing_ids: set[str]  # the removals that are held too
-    former_ids: set[str]  # of removed blocks that never had the delivery's rows
-    end_sequence: int | None = None  # of the first snapshot in which it is undone
     _suspect_ids: set[str] = field(default_factory=set)  # of all blocks that may have its rows
     _present_ids: set[str] = field(default_factory=set)
+    _transitions: list[int] = field(default_factory=list)  # where `is_present` has changed
 
     def __post_init__(self) -> None:
         self._suspect_ids.update(self.added_ids)
         self._present_ids.update(self.added_ids)
-        self._record_end()
+        self._record_snapshot(self.sequence)
+
+    @property
+    def is_present(self) -> bool:
+        return bool(self._present_ids or self.missing_ids)
+
+    def needs_step(self, sequence: int, may_restore_blocks: bool) -> bool:
+        """Return whether a commit can affect it. Once undone, only a restored block can."""
+        is_unjudged = sequence > (self.change.legacy_sequence or 0)
+        return self.sequence < sequence and (
+            self.is_present or (may_restore_blocks and is_unjudged)
+        )
 
     def apply_step(self, sequence: int, step: Step) -> None:
-        """Follow a commit. Its new blocks may have the rows of any block that it removes.
-
-        Only a producer's replacements of nothing but the delivery's own blocks are no suspects:
-        they are a stated correction, which the limits judge like any delivery.
-        """
+        """Follow a commit. Its new blocks may have the rows of any block that it removes."""
         removed_ids = self._present_ids.intersection(step.removed)
-        is_correction = not step.is_table_change and self.added_ids.issuperset(step.removed)
-        if removed_ids and not is_correction:
-            self._suspect_ids.update(step.added.keys() - self.former_ids)
-        self.former_ids.update(step.removed.keys() - self._suspect_ids)
+        if removed_ids and not self._has_ended_before_upgrade(step):
+            self._suspect_ids.update(step.added.keys() - step.restored_ids)
         self._present_ids -= removed_ids
         self._present_ids |= self._suspect_ids.intersection(step.added)
         self.missing_ids.difference_update(step.added)
-        self.sequence = sequence
-        self._record_end()
+        self._record_snapshot(sequence)
 
     def covers_snapshot(self, sequence: int) -> bool:
-        """Return whether a snapshot that it has followed, or that is past its end, is held."""
-        return self.end_sequence is None or sequence < self.end_sequence
+        """Return whether a snapshot up to `self.sequence` may have the change."""
+        return bisect(self._transitions, sequence) % 2 == 1
 
-    def is_redone_by(self, sequence: int, step: Step) -> bool:
-        """Return whether a commit after the end brings back a block that may have the rows."""
-        return not (self.covers_snapshot(sequence) or self._suspect_ids.isdisjoint(step.added))
+    def _has_ended_before_upgrade(self, step: Step) -> bool:
+        """Release 0.6.0 ended its holds at a commit that replaced only the delivery's blocks."""
+        is_legacy = step.is_legacy and self.change.legacy_sequence is not None
+        return is_legacy and self.added_ids.issuperset(step.removed)
 
-    def _record_end(self) -> None:
-        if not (self._present_ids or self.missing_ids):
-            self.end_sequence = self.sequence
-            self.added_ids = frozenset()
-            self.former_ids.clear()
+    def _record_snapshot(self, sequence: int) -> None:
+        self.sequence = sequence
+        if self.is_present != self.covers_snapshot(sequence):
+            self._transitions.append(sequence)
+
+
+def compute_model_digest(model: ModelRecord) -> str:
+    """Return a digest of what the model fits. Its limits and `mean_bounds` do not count."""
+    specification = replace(model.model, mean_bounds=None, attachments=None)
+    fields = model.id, specification, model.options, model.design_from and model.design_from.job_id
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(fields))
+
+
+def is_suspended(hold: HoldRecord, holder: ModelRecord | None) -> bool:
+    """Return whether the update of the model that may have caused `hold` is undone."""
+    if not (hold.earlier_digest and holder):
+        return False
+    return hold.earlier_digest == compute_model_digest(holder)
+
+
+def is_applicable(
+    hold: HoldRecord,
+    model: ModelRecord,
+    previous: ModelResult | None,
+    target: RunTarget,
+    dataset: DatasetRecord,
+) -> bool:
+    """Return whether `hold`, which covers `target`, stops a result that follows `previous`."""
+    if hold.model == model.name:
+        return True
+    if previous is None or not model.has_limits:
+        return model.has_limits
+    is_judged_now = target.snapshot in (hold.change.snapshot, hold.result_snapshot)
+    has_passed = dataset.snapshots[hold.change.snapshot].sequence <= previous.position[0]
+    return not (is_judged_now or has_passed)
+
+
+def apply_results(
+    holds: Iterable[HoldRecord], results: Sequence[ModelResult], model_names: Collection[str]
+) -> tuple[HoldRecord, ...]:
+    """Return a dataset's `holds` once `results` are saved. `model_names` are its present models.
+
+    An ended hold stays in the list, so that a repeated run of its delivery does not open it again.
+    """
+    updated = {(hold.model, hold.change[:2]): hold for hold in holds}
+    for new in (hold for result in results for hold in _list_opened_holds(result)):
+        known = updated.get(key := (new.model, new.change[:2]))
+        if known is None or (known.earlier_digest and not known.is_ended):
+            updated[key] = new
+    ended = set[tuple[str, str]]()
+    for result in results:
+        if result.status == "published":
+            ended.update((result.model, name) for name in result.accepted_deliveries)
+        if result.is_accepted:  # a deleted model has no result that could be accepted
+            others = (item for item in result.held_deliveries if item.model not in model_names)
+            ended.update((item.model, item.delivery) for item in others)
+    return tuple(
+        replace(hold, is_ended=True) if (hold.model, hold.change.delivery) in ended else hold
+        for hold in updated.values()
+    )
+
+
+def convert_legacy_holds(results: Sequence[ModelResult]) -> tuple[HoldRecord, ...]:
+    """Return the holds of a dataset of release 0.6.0, which kept them in its sorted `results`."""
+    sequences = {item.model: item.position[0] for item in results if item.status == "published"}
+    return tuple(
+        replace(hold, change=hold.change._replace(legacy_sequence=sequences.get(hold.model, 0)))
+        for hold in apply_results((), results, {item.model for item in results})
+    )
+
+
+def _list_opened_holds(result: ModelResult) -> list[HoldRecord]:
+    if (hold := result.hold) is None:
+        return []
+    return [
+        HoldRecord(
+            model=result.model,
+            job_id=hold.job_id,
+            change=Change(delivery, snapshot, hold.previous_snapshot, hold.includes_removals),
+            result_snapshot=result.snapshot,
+            rate_spread=hold.rate_spread,
+            earlier_digest=hold.earlier_digests.get(delivery, ""),
+        )
+        for delivery, snapshot in hold.deliveries.items()
+    ]

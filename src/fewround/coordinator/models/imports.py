@@ -4,7 +4,12 @@ import msgspec
 from msgspec.structs import replace
 
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.models.decisions import create_imported_target, create_result
+from fewround.coordinator.models.decisions import (
+    LOST_SEQUENCE,
+    create_imported_target,
+    create_result,
+)
+from fewround.coordinator.models.holds import compute_model_digest
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import list_columns
 from fewround.model.attachments import resolve_attachments
@@ -13,7 +18,7 @@ from fewround.model.families.families import get_family
 from fewround.model.formula.parser import parse_model
 from fewround.programs.inference.sandwich import resolve_covariance
 from fewround.protocol.models import ModelRecord, ModelResult, ResultImport
-from fewround.protocol.results import FitResult, RefitChanges
+from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
 from fewround.results.manifests import compute_row_digest
 from fewround.results.verification import verify_result
@@ -24,43 +29,55 @@ _UNKNOWN_VERSION = 0  # no model has it, so the next run fits anew
 
 def create_imported_result(
     model: ModelRecord, dataset: DatasetRecord, night: ResultImport, existing: ModelResult | None
-) -> tuple[ModelResult, RefitChanges | None]:
-    """Return the night's result, and the changes that its fit has. It replaces `existing`."""
+) -> tuple[ModelResult, FitResult | None]:
+    """Return the night's result as if it were published, and its fit. It replaces `existing`."""
+    name = night.night or night.delivery
     if night.content is None:
         delivery = dataset.deliveries.get(night.commit or "")
         snapshot = delivery.snapshot if delivery else night.commit or ""
         if snapshot not in dataset.snapshots:
-            raise ApiError("not_found", f"The store has no commit of night {night.night!r}.")
+            raise ApiError("not_found", f"The store has no commit of night {name!r}.")
         target = replace(
             create_imported_target(dataset, snapshot, night.delivery), night=night.night
         )
         message = "The night was committed, but has no result. Run it again."
         fields = {"status": "failed", "message": message, "is_transient": True}
         return create_result(model, target, is_imported=True, **fields), None
-    fit = _decode_fit(night.night, night.content)
+    fit = _decode_fit(name, night.content)
     if not night.allow_other_model:
-        _check_subject(night.night, fit, model)
+        _check_subject(name, fit, model)
     # Another dataset's delivery of the same name is unrelated, so its result settles no hold.
     is_same_dataset = fit.manifest.dataset == dataset.name
-    if existing and existing.hold and not is_same_dataset:
+    if existing and existing.status == "held" and not is_same_dataset:
         raise ApiError(
             "conflict",
-            f"The result of night {night.night!r} is of dataset {fit.manifest.dataset!r}, and would"
+            f"The result of night {name!r} is of dataset {fit.manifest.dataset!r}, and would"
             f" replace the held result of that name in {dataset.name!r}. Move its file out of the"
             " directory.",
         )
     target = create_imported_target(dataset, fit.manifest.snapshot, night.delivery)
+    submitted_at = fit.manifest.submitted_at
+    earlier = [x for x in dataset.snapshots.values() if x.summary.committed_at < submitted_at]
+    if is_same_dataset and earlier and target.snapshot not in dataset.snapshots:
+        position = earlier[-1].sequence, LOST_SEQUENCE + int(1000 * submitted_at)
+        target = replace(target, position=position)
+    is_same_model = _is_fit_of_model(fit, model)
     result = create_result(
         model,
         replace(target, night=night.night),
-        version=model.version if _is_fit_of_model(fit, model) else _UNKNOWN_VERSION,
-        status="published" if night.is_published else "held",
+        version=model.version if is_same_model else _UNKNOWN_VERSION,
+        model_digest=compute_model_digest(model) if is_same_model else "",
+        status="published",
         job_id=fit.job_id,
-        message=None if night.is_published else "The store lacks the snapshot of this result.",
         row_digest=compute_row_digest(fit.manifest) if is_same_dataset else None,
         is_imported=True,
     )
-    return result, fit.changes
+    return result, fit
+
+
+def is_located(result: ModelResult) -> bool:
+    """Return False for an imported result whose commit may yet be repeated."""
+    return not result.row_digest or (result.position[0] >= 0 and result.position[1] < LOST_SEQUENCE)
 
 
 def _decode_fit(night: str, content: str) -> FitResult:

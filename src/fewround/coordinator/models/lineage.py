@@ -3,35 +3,21 @@
 import asyncio
 from collections import defaultdict, deque
 from collections.abc import Iterable, Sequence, Set
+from itertools import filterfalse
 
-from fewround.coordinator.models import decisions
-from fewround.coordinator.models.holds import (
-    Change,
-    ChangeTrace,
-    OpenHold,
-    Step,
-    list_open_holds,
-    select_largest_blocks,
-)
-from fewround.coordinator.models.records import (
-    find_run,
-    get_model,
-    list_dataset_results,
-    list_results,
-)
+from fewround.coordinator.models import causes, records
+from fewround.coordinator.models.holds import ChangeTrace, Step, is_suspended
 from fewround.lru import LruCache
-from fewround.protocol.api import JobStatus
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.limits import list_broken_deliveries
-from fewround.protocol.models import ModelRecord
+from fewround.protocol.deliveries import DeliveryRecord
+from fewround.protocol.models import Change, HoldRecord
 from fewround.protocol.results import HeldDelivery, RefitChanges
 from fewround.store.records import DatasetRecord, HeldBlock
 from fewround.store.repository import Repository
 
 _CACHED_BLOCK_COUNT = 2**20
-_CACHED_TRACE_COUNT = 1024
+_CACHED_TRACE_COUNT = 4096
 _BLOCK_ID_BYTES = 16
-_LARGEST_SUFFIX = "/largest files"  # no delivery's name has a slash
 
 
 def list_new_deliveries(dataset: DatasetRecord, previous: str, snapshot: str) -> dict[str, str]:
@@ -47,11 +33,17 @@ def list_new_deliveries(dataset: DatasetRecord, previous: str, snapshot: str) ->
     }
     complete = set()
     for delivery in sorted(dataset.deliveries.values(), key=lambda item: item.sequence):
-        if delivery.snapshot in names and delivery.snapshot not in complete:
+        is_open = delivery.snapshot in names and delivery.snapshot not in complete
+        if is_open and _has_made_snapshot(dataset, delivery):
             names[delivery.snapshot].append(delivery.name)
             if not delivery.is_superseded:
                 complete.add(delivery.snapshot)
     return {name: key for key, deliveries in names.items() for name in deliveries or [key]}
+
+
+def _has_made_snapshot(dataset: DatasetRecord, delivery: DeliveryRecord) -> bool:
+    """A commit without changes gives its deliveries the latest snapshot too, at a later time."""
+    return delivery.committed_at == dataset.snapshots[delivery.snapshot].summary.committed_at
 
 
 class _SnapshotReader:
@@ -112,100 +104,53 @@ class Lineage:
             groups[delivery] = _select_additions(dataset, delivery, key, step)
             row_count = sum(step.removed[item] for item in earlier_ids & step.removed.keys())
             if row_count and row_count < sum(step.added.values()):
-                largest = select_largest_blocks(step.added, row_count)
-                groups[f"{delivery}{_LARGEST_SUFFIX}"] = frozenset(largest)
+                largest = causes.select_largest_blocks(step.added, row_count)
+                groups[f"{delivery}{causes.LARGEST_SUFFIX}"] = frozenset(largest)
             earlier_ids.update(groups[delivery])
         return groups
 
-    async def find_causes(
+    async def describe_deliveries(
         self, name: str, previous: str, snapshot_id: str, changes: RefitChanges
-    ) -> dict[str, str]:
-        """Return the snapshot of each delivery since `previous` that may have broken a limit.
-
-        That is every one, unless each broken limit applies to single deliveries or files.
-        """
-        dataset = self._repository.datasets[name]
+    ) -> list[causes.NewDelivery]:
+        """Return the deliveries since `previous` whose changes the snapshot may have."""
+        dataset, out_of_bounds = self._repository.datasets[name], set[str]()
         deliveries = list_new_deliveries(dataset, previous, snapshot_id)
-        blamed = {item.removesuffix(_LARGEST_SUFFIX) for item in list_broken_deliveries(changes)}
-        if paths := decisions.list_blamed_paths(changes):
+        if paths := causes.list_blamed_paths(changes):
             snapshot = await self._repository.load_snapshot(name, snapshot_id)
-            for delivery, ids in (await self.group_new_blocks(name, previous, snapshot_id)).items():
+            groups = await self.group_new_blocks(name, previous, snapshot_id)
+            out_of_bounds.update(() if groups else deliveries)
+            for delivery, ids in groups.items():
                 if await asyncio.to_thread(_has_any_path, snapshot, ids, paths):
-                    blamed.add(delivery)
-        if decisions.has_broken_rate(changes) or blamed.isdisjoint(deliveries):
-            blamed = set(deliveries)
-        includes_removals = not decisions.is_cause_in_additions(changes)
-        candidates = [
-            Change(delivery, key, previous, includes_removals)
-            for delivery, key in deliveries.items()
-            if delivery in blamed
+                    out_of_bounds.add(delivery)
+        includes_removals = not causes.is_cause_in_additions(changes)
+        candidates = [Change(*item, previous, includes_removals) for item in deliveries.items()]
+        traces = await self._find_covering_traces(dataset, candidates, snapshot_id)
+        return [
+            causes.NewDelivery(*change[:2], bool(trace.added_ids), change.delivery in out_of_bounds)
+            for change, trace in traces.items()
         ]
-        lasting = await self._select_lasting_changes(dataset, candidates, snapshot_id)
-        return {change.delivery: change.snapshot for change in lasting}
 
-    async def find_reinstatements(
-        self, model: ModelRecord, previous: str, snapshot: str
-    ) -> dict[str, str]:
-        """Return the snapshot of each delivery since `previous` that redoes an undone hold."""
-        dataset = self._repository.datasets[model.dataset]
-        sequence = dataset.snapshots[snapshot].sequence
-        held = [hold.change for hold in list_open_holds(list_results(self._repository, model.name))]
-        traces = (await self._follow_changes(dataset, held, sequence)).values()
-        if all(trace.covers_snapshot(sequence) for trace in traces):
-            return {}
-        deliveries = list_new_deliveries(dataset, previous, snapshot)
-        steps = await self._load_steps(dataset, deliveries.values())
-        candidates = [
-            Change(delivery, key, previous, includes_removals=False)
-            for delivery, key in deliveries.items()
-            if any(
-                item.is_redone_by(dataset.snapshots[key].sequence, steps[key]) for item in traces
-            )
-        ]
-        lasting = await self._select_lasting_changes(dataset, candidates, snapshot)
-        return {change.delivery: change.snapshot for change in lasting}
-
-    async def list_holds(self, name: str, snapshot: str) -> list[OpenHold]:
-        """Return the holds, of any model, whose changes `snapshot` may have."""
-        dataset = self._repository.datasets[name]
-        results = decisions.sort_results(
-            item
-            for item in list_dataset_results(self._repository, name)
-            if item.hold or item.accepted_deliveries
-        )
-        holds = list_open_holds(results)
+    async def list_holds(self, name: str, snapshot: str) -> list[HoldRecord]:
+        """Return the open holds, of any model, whose changes `snapshot` may have."""
+        holds = [hold for hold in records.list_holds(self._repository, name) if not hold.is_ended]
         changes = [hold.change for hold in holds]
-        lasting = set(await self._select_lasting_changes(dataset, changes, snapshot))
-        return [hold for hold in holds if hold.change in lasting]
+        dataset = self._repository.datasets[name]
+        traces = await self._find_covering_traces(dataset, changes, snapshot)
+        return [hold for hold in holds if hold.change in traces]
 
-    async def list_held_deliveries(self, job: JobStatus) -> list[HeldDelivery] | None:
-        """Return the holds on the job's snapshot, except those that this job judges again."""
-        holds = await self.list_holds(job.dataset, job.snapshot)
-        run = find_run(self._repository, job.request_id) if job.model else None
+    async def list_held_deliveries(self, name: str, snapshot: str) -> list[HeldDelivery]:
+        """Return the holds that a result of `snapshot` must name."""
         return [
             hold.describe()
-            for hold in holds
-            if not (
-                run
-                and hold.holder.model == job.model
-                and decisions.is_judged_again(
-                    hold, get_model(self._repository, job.model), run.target
-                )
-            )
-        ] or None
+            for hold in await self.list_holds(name, snapshot)
+            if not is_suspended(hold, records.find_model(self._repository, hold.model))
+        ]
 
-    async def _select_lasting_changes(
+    async def _find_covering_traces(
         self, dataset: DatasetRecord, changes: Sequence[Change], snapshot_id: str
-    ) -> list[Change]:
-        """Return those of `changes` that the snapshot may have."""
-        sequence = dataset.snapshots[snapshot_id].sequence
-        traces = await self._follow_changes(dataset, changes, sequence)
-        return [change for change, trace in traces.items() if trace.covers_snapshot(sequence)]
-
-    async def _follow_changes(
-        self, dataset: DatasetRecord, changes: Sequence[Change], sequence: int
     ) -> dict[Change, ChangeTrace]:
-        """Return the trace of each change up to `sequence`, at least as far as that or its end."""
+        """Return the trace of each of `changes` that the snapshot may have."""
+        sequence = dataset.snapshots[snapshot_id].sequence
         keys = {
             change: (dataset.name, start, change)
             for change in changes
@@ -220,7 +165,7 @@ class Lineage:
             known |= await self._extend_traces(dataset, known.values(), new_changes, sequence)
             for change in new_changes:
                 self._traces.put_value(keys[change], known[change])
-        return {change: known[change] for change in keys}
+        return {change: known[change] for change in keys if known[change].covers_snapshot(sequence)}
 
     async def _extend_traces(
         self,
@@ -233,7 +178,7 @@ class Lineage:
 
         All share one pass over the commits, since a new leader has no trace of any hold.
         """
-        behind = [item for item in traces if item.end_sequence is None and item.sequence < sequence]
+        behind = [item for item in traces if item.sequence < sequence]
         if not (behind or new_changes):
             return {}
         reader, begun = _SnapshotReader(self._repository, dataset), {}
@@ -247,7 +192,8 @@ class Lineage:
         for key, record in list(dataset.snapshots.items()):
             if record.sequence > sequence:
                 break
-            due = [x for x in behind if x.end_sequence is None and x.sequence < record.sequence]
+            may_restore = record.has_restored_blocks is not False
+            due = [item for item in behind if item.needs_step(record.sequence, may_restore)]
             if due or key in starting:
                 step = await self._load_step(reader, dataset, key)
             for trace in due:
@@ -262,6 +208,8 @@ class Lineage:
                 behind.append(begun[change])
             if key in base_ids:
                 bases[key] = await reader.load_snapshot(key)
+        for trace in behind:
+            trace.sequence = sequence
         return begun
 
     async def _load_steps(self, dataset: DatasetRecord, ids: Iterable[str]) -> dict[str, Step]:
@@ -280,6 +228,13 @@ class Lineage:
         parent = await reader.load_snapshot(parent_id)
         snapshot = await reader.load_snapshot(snapshot_id)
         step = await asyncio.to_thread(_compare_snapshots, parent, snapshot)
+        record = dataset.snapshots[snapshot_id]
+        if record.has_restored_blocks is not False:
+            new_ids = await self._repository.load_new_ids(dataset.name, record.sequence)
+            restored_ids = filterfalse(new_ids.__contains__, step.added)
+            step = step._replace(restored_ids=await asyncio.to_thread(frozenset, restored_ids))
+        if record.has_restored_blocks is None:
+            step = step._replace(is_legacy=not await asyncio.to_thread(_has_table, parent, step))
         self._steps.put_value(key, step)
         return step
 
@@ -293,10 +248,10 @@ def _begin_trace(dataset: DatasetRecord, change: Change, step: Step, total: Step
     additions = _select_additions(dataset, change.delivery, change.snapshot, step)
     has_removals = step.removed and (change.includes_removals or not additions)
     return ChangeTrace(
+        change,
         dataset.snapshots[change.snapshot].sequence,
         frozenset(key for key in additions if key in total.added),
         missing_ids=set(total.removed if has_removals else ()),
-        former_ids={*step.removed, *total.removed},
     )
 
 
@@ -307,7 +262,9 @@ def _select_additions(
     backlog = {
         record.name: record.added_ids.hex(" ", _BLOCK_ID_BYTES).split()
         for record in dataset.deliveries.values()
-        if record.is_superseded and record.snapshot == snapshot
+        if record.is_superseded
+        and record.snapshot == snapshot
+        and _has_made_snapshot(dataset, record)
     }
     if delivery in backlog:
         return frozenset(step.added.keys() & backlog[delivery])
@@ -326,8 +283,12 @@ def _compare_snapshots(parent: Snapshot, snapshot: Snapshot) -> Step:
     )
     for renamed_id in added.keys() & removed.keys():
         del added[renamed_id], removed[renamed_id]
+    return Step(added, removed)
+
+
+def _has_table(parent: Snapshot, step: Step) -> bool:
     entries = parent.table.entries.create_view(HeldBlock)
-    return Step(added, removed, any(entries[block_id].table for block_id in removed))
+    return any(entries[block_id].table for block_id in step.removed)
 
 
 def _count_blocks(step: Step) -> int:

@@ -1,6 +1,6 @@
 """The store's records of models, of their results and of runs."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 
@@ -11,14 +11,17 @@ from fewround.coordinator.models.decisions import (
     format_job_key_prefix,
     sort_results,
 )
+from fewround.coordinator.models.holds import apply_results, convert_legacy_holds
 from fewround.errors import abbreviate_names, suggest_match
 from fewround.protocol.api import JobStatus
-from fewround.protocol.models import ModelRecord, ModelResult, RunRecord
+from fewround.protocol.models import DatasetHolds, HoldRecord, ModelRecord, ModelResult, RunRecord
 from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
+from fewround.store.audit_lines import AuditLine
 from fewround.store.record_repository import serialize_write
 from fewround.store.records import (
     EXPIRED_PREFIX,
+    HOLD_PREFIX,
     IMPORT_PREFIX,
     MODEL_PREFIX,
     MODEL_RESULT_PREFIX,
@@ -27,7 +30,7 @@ from fewround.store.records import (
     format_result_key,
     format_sequence_key,
 )
-from fewround.store.repository import Repository
+from fewround.store.repository import FurtherWrite, Repository
 
 _FINISHED_RUN_COUNT = 32  # of each dataset; a client needs its run only until it has the results
 _DELETION_BATCH_SIZE = 30  # runs or results in one transaction, each with up to three operations
@@ -81,6 +84,13 @@ def list_dataset_results(repository: Repository, dataset: str) -> list[ModelResu
         for model in list_models(repository, dataset)
         for result in repository.get_record_group(MODEL_RESULT_PREFIX, model.name).values()
     ]
+
+
+def list_holds(repository: Repository, dataset: str) -> Sequence[HoldRecord]:
+    """Return the dataset's open and ended holds."""
+    if record := repository.get_records(HOLD_PREFIX).get(f"{dataset}/"):
+        return record.holds  # type: ignore[no-any-return]
+    return convert_legacy_holds(sort_results(list_dataset_results(repository, dataset)))
 
 
 def list_runs(repository: Repository, dataset: str | None = None) -> list[RunRecord]:
@@ -151,8 +161,9 @@ def list_result_snapshots(repository: Repository, dataset: str) -> dict[str, str
     }
 
 
-def format_run_prefix(dataset: str) -> str:
-    return f"{RUN_PREFIX}{dataset}/"
+def list_dataset_prefixes(dataset: str) -> list[str]:
+    """Return the keys that the deletion of a dataset must delete."""
+    return [f"{prefix}{dataset}/" for prefix in (RUN_PREFIX, HOLD_PREFIX)]
 
 
 async def load_document(repository: Repository, result: ModelResult) -> bytes:
@@ -181,8 +192,15 @@ async def save_model(repository: Repository, model: ModelRecord) -> None:
 
 @serialize_write
 async def delete_model(repository: Repository, name: str) -> None:
+    """A commit saves its run without the models' lock, so the runs are checked at the write."""
+    dataset = get_model(repository, name).dataset
+    for run in list_runs(repository, dataset):
+        if run.results is None and name in run.request.models:
+            message = f"Model {name!r} is in the unfinished run of {run.target.delivery!r}."
+            raise ApiError("conflict", f"{message} Wait for it, or cancel its jobs.")
     prefixes = (MODEL_PREFIX, MODEL_RESULT_PREFIX, IMPORT_PREFIX, EXPIRED_PREFIX)
-    await repository.write_records({}, [f"{prefix}{name}/" for prefix in prefixes])
+    deleted = [f"{prefix}{name}/" for prefix in prefixes]
+    await repository.write_records(_update_holds(repository, dataset), deleted, use_reserve=True)
 
 
 @serialize_write
@@ -190,18 +208,25 @@ async def save_results(
     repository: Repository,
     results: Sequence[ModelResult],
     imports: Mapping[str, bytes] = {},
-    finished_run: RunRecord | None = None,
-    use_reserve: bool = False,
+    run: RunRecord | None = None,
+    audit_lines: Sequence[AuditLine] = (),
 ) -> None:
-    """Write all in one transaction. `imports` has the documents of new imported `results`."""
+    """Write `results` of one dataset, the holds that they open or end, and `run`, atomically.
+
+    `imports` has the documents of new imported `results`. A finished `run` deletes the dataset's
+    oldest finished ones beyond `_FINISHED_RUN_COUNT`.
+    """
+    dataset = run.request.dataset if run else get_model(repository, results[0].model).dataset
     replaced = (find_result(repository, result.model, result.delivery) for result in results)
-    unused = _list_import_keys(list(filter(None, replaced))) - _list_import_keys(results)
-    written: dict[str, object] = {
-        format_result_key(result.model, result.delivery): result for result in results
-    }
-    if finished_run:
-        written[_format_run_key(finished_run)] = finished_run
-    await repository.write_records(written, sorted(unused), blobs=imports, use_reserve=use_reserve)
+    deleted = sorted(_list_import_keys(list(filter(None, replaced))) - _list_import_keys(results))
+    written = _update_holds(repository, dataset, results)
+    written |= {format_result_key(result.model, result.delivery): result for result in results}
+    if run:
+        written[format_run_key(run)] = run
+    if run and run.results is not None:
+        finished = [other for other in list_runs(repository, dataset) if other.results is not None]
+        deleted += map(format_run_key, finished[:-_FINISHED_RUN_COUNT][:_DELETION_BATCH_SIZE])
+    await repository.write_records(written, deleted, blobs=imports, audit_lines=audit_lines)
 
 
 @serialize_write
@@ -217,19 +242,33 @@ async def delete_results(repository: Repository, results: Sequence[ModelResult])
             for result in batch
             if result.status == "published"
         }
-        await repository.write_records({}, [*keys, *_list_import_keys(batch)], blobs=blobs)
+        holds = _update_holds(repository, get_model(repository, batch[0].model).dataset)
+        deleted = [*keys, *_list_import_keys(batch)]
+        await repository.write_records(holds, deleted, blobs=blobs, use_reserve=True)
 
 
 @serialize_write
-async def save_run(repository: Repository, run: RunRecord) -> None:
-    """Write `run`, and delete the dataset's oldest finished runs beyond `_FINISHED_RUN_COUNT`."""
-    runs = list_runs(repository, run.request.dataset)
-    expired = [other for other in runs if other.results is not None][:-_FINISHED_RUN_COUNT]
-    deleted_keys = list(map(_format_run_key, expired[:_DELETION_BATCH_SIZE]))
-    await repository.write_records({_format_run_key(run): run}, deleted_keys)
+async def save_run(repository: Repository, create_write: Callable[[], FurtherWrite]) -> None:
+    """Write a run that no commit has written. `create_write` is called under the write lock."""
+    if (write := create_write()).records:
+        await repository.write_records(write.records, audit_lines=write.audit_lines)
+        write.record_success()
 
 
-def _format_run_key(run: RunRecord) -> str:
+def _update_holds(
+    repository: Repository, dataset: str, results: Sequence[ModelResult] = ()
+) -> dict[str, object]:
+    """Return the record of the holds once `results` are saved, unless the store has it already.
+
+    Every write that replaces or deletes a result needs it, since 0.6.0 kept the holds in those.
+    """
+    names = {model.name for model in list_models(repository, dataset)}
+    record = DatasetHolds(apply_results(list_holds(repository, dataset), results, names))
+    is_saved = record == repository.get_records(HOLD_PREFIX).get(f"{dataset}/")
+    return {} if is_saved else {f"{HOLD_PREFIX}{dataset}/": record}
+
+
+def format_run_key(run: RunRecord) -> str:
     return format_sequence_key(RUN_PREFIX, run.request.dataset, run.sequence)
 
 

@@ -1,4 +1,4 @@
-"""The requests that change a model or its history: creation, update, acceptance and import."""
+"""The requests that change a model or its history: creation, update and acceptance."""
 
 import asyncio
 import secrets
@@ -14,7 +14,7 @@ from fewround.coordinator import catalog
 from fewround.coordinator.access.tokens import Submitter
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.models import decisions, records
-from fewround.coordinator.models.imports import create_imported_result
+from fewround.coordinator.models.importer import Importer
 from fewround.coordinator.models.lineage import Lineage
 from fewround.errors import RefusalError
 from fewround.model.attachments import resolve_attachments
@@ -27,15 +27,11 @@ from fewround.protocol.models import (
     ModelRecord,
     ModelResult,
     ModelUpdate,
-    ResultImport,
-    RunTarget,
 )
-from fewround.protocol.results import RefitChanges
 from fewround.protocol.saved_fits import SavedFit
 from fewround.protocol.specification import ModelSpecification
 from fewround.protocol.submission_digests import compute_fits_digest
 from fewround.store.audit_lines import audit_write
-from fewround.store.records import format_import_key
 from fewround.store.repository import Repository
 
 _SETTING_NAMES = [name for name in ModelUpdate.__struct_fields__ if name != "model_options"]
@@ -46,8 +42,8 @@ class ModelRegistry:
 
     def __init__(self, repository: Repository, lineage: Lineage) -> None:
         self.lock = asyncio.Lock()
+        self.imports = Importer(repository, lineage, self.lock)
         self._repository = repository
-        self._lineage = lineage
 
     def describe_model(self, name: str) -> ModelDescription:
         model = records.get_model(self._repository, name)
@@ -97,13 +93,8 @@ class ModelRegistry:
             )
 
     async def delete_model(self, name: str, submitter: Submitter) -> None:
-        """Delete a model with its history. Its jobs stay, like any others."""
+        """Delete a model with its history. Its jobs stay, and so do its holds."""
         async with self.lock:
-            model = records.get_model(self._repository, name)
-            for run in records.list_runs(self._repository, model.dataset):
-                if run.results is None and name in run.request.models:
-                    message = f"Model {name!r} is in the unfinished run of {run.target.delivery!r}."
-                    raise ApiError("conflict", f"{message} Wait for it, or cancel its jobs.")
             with audit_write("model_deleted", submitter=submitter.name, model=name):
                 await records.delete_model(self._repository, name)
 
@@ -133,86 +124,6 @@ class ModelRegistry:
                         await records.save_results(self._repository, [results[index]])
             return results
 
-    async def import_result(
-        self, name: str, night: ResultImport, submitter: Submitter
-    ) -> ModelResult:
-        """Add a night to the history. Only a published one replaces an unpublished result."""
-        async with self.lock:
-            model = records.get_model(self._repository, name)
-            existing = await records.load_result(self._repository, name, night.delivery)
-            if existing and (existing.status == "published" or not night.is_published):
-                return existing
-            dataset = self._repository.datasets[model.dataset]
-            result, changes = await asyncio.to_thread(
-                create_imported_result, model, dataset, night, existing
-            )
-            for other in records.list_results(self._repository, name):
-                if (other.job_id, other.status) == (result.job_id, "held"):
-                    return other  # `run --output` may have written it; only an acceptance publishes
-            if result.status == "held" and result.snapshot in dataset.snapshots:
-                previous = decisions.find_previous_result(
-                    records.list_results(self._repository, name), result
-                )
-                plan = decisions.plan_fit(model, previous, is_new_fit=False)
-                judged = await self.judge_result(plan, result, result.job_id or "", changes)
-                if judged.hold and result.version != model.version:  # another specification's
-                    judged = replace(judged, hold=replace(judged.hold, model_digest=""))
-                result = replace(
-                    judged, version=result.version, is_imported=True, row_digest=result.row_digest
-                )
-            result = replace(result, byte_count=len(night.content or ""), recorded_at=time.time())
-            key, imports = format_import_key(result), {}
-            is_saved = existing and existing.is_imported and existing.job_id == result.job_id
-            if night.content and not is_saved:
-                imports[key] = night.content.encode()
-            fields = {"model": name, "delivery": result.delivery, "status": result.status}
-            with audit_write("result_imported", submitter=submitter.name, **fields):
-                await records.save_results(self._repository, [result], imports)
-            await self._locate_imports(name)
-            return records.find_result(self._repository, name, night.delivery) or result
-
-    async def judge_result(
-        self, plan: decisions.FitPlan, target: RunTarget, job_id: str, changes: RefitChanges | None
-    ) -> ModelResult:
-        """Return a verified fit as published or held. The caller has `lock`."""
-        dataset = self._repository.datasets[plan.model.dataset]
-        holds = await self._lineage.list_holds(dataset.name, target.snapshot)
-        previous = plan.previous.snapshot if plan.previous else ""
-        causes = await self._lineage.find_reinstatements(plan.model, previous, target.snapshot)
-        if plan.previous and changes and changes.exceeds_max_rate_change:
-            causes |= await self._lineage.find_causes(
-                dataset.name, previous, target.snapshot, changes
-            )
-        return decisions.judge_result(plan, target, job_id, changes, holds, dataset, causes)
-
-    async def locate_imports(self, name: str) -> None:
-        async with self.lock:
-            await self._locate_imports(name)
-
-    async def _locate_imports(self, name: str) -> None:
-        """Place each imported result whose delivery was committed again after a restore.
-
-        It gets that delivery's snapshot only if the rows are the same. The caller has `lock`.
-        """
-        model = records.get_model(self._repository, name)
-        dataset = self._repository.datasets[model.dataset]
-        for result in records.list_results(self._repository, name):
-            if not (result.row_digest and result.position[0] < 0):
-                continue
-            snapshot_id = result.snapshot
-            if delivery := dataset.deliveries.get(result.delivery):
-                snapshot = await self._repository.load_snapshot(dataset.name, delivery.snapshot)
-                if f"{snapshot.table.row_digest:016x}" == result.row_digest:
-                    snapshot_id = snapshot.id
-                position = dataset.snapshots[snapshot.id].sequence, delivery.sequence
-            elif snapshot_id in dataset.snapshots:
-                target = decisions.create_imported_target(dataset, snapshot_id, result.delivery)
-                position = target.position
-            else:
-                continue
-            located = replace(result, snapshot=snapshot_id, position=position)
-            await records.save_results(self._repository, [located])
-
     async def delete_expired_results(self, name: str) -> list[str]:
         """Delete the results beyond the model's `keep_count`, and return the ids of their jobs."""
         async with self.lock:
@@ -224,12 +135,8 @@ class ModelRegistry:
             # The client of the last run may not have exported its results yet.
             needed = {run.target.delivery for run in runs if run.results is None or run is runs[-1]}
             history = records.list_results(self._repository, name)
-            expired, rewritten = decisions.expire_results(history, model.keep_count, needed)
-            for result in rewritten:
-                await records.save_results(self._repository, [result], use_reserve=True)
-            kept = {result.delivery for result in rewritten}
-            deleted = [result for result in expired if result.delivery not in kept]
-            await records.delete_results(self._repository, deleted)
+            expired = decisions.select_expired_results(history, model.keep_count, needed)
+            await records.delete_results(self._repository, expired)
             if not expired:
                 return []
             return records.list_expired_jobs(self._repository, model, expired[-1].position[0])

@@ -1,0 +1,128 @@
+"""Which of the deliveries since the previous result a broken limit holds. No I/O."""
+
+import math
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
+from typing import NamedTuple
+
+from fewround.protocol.limits import (
+    compute_delivery_ratio,
+    create_limit,
+    list_broken_limits,
+    list_limits,
+)
+from fewround.protocol.models import HoldRecord
+from fewround.protocol.results import LimitName, NewBlocks, RefitChanges
+
+LARGEST_SUFFIX = "/largest files"  # of a group of a delivery's blocks; no name has a slash
+
+_RATE_LIMITS: tuple[LimitName, ...] = ("mean_rate_change", "rms_rate_change")
+
+
+class NewDelivery(NamedTuple):
+    """A delivery since the previous result, whose change the judged snapshot may have."""
+
+    name: str
+    snapshot: str
+    has_additions: bool
+    is_out_of_bounds: bool  # one of its files breaks `mean_bounds`
+
+
+class Causes(NamedTuple):
+    """The snapshot of each delivery to hold, by name."""
+
+    proven: dict[str, str]  # each breaks a limit by itself
+    possible: dict[str, str]  # nothing else explains a broken limit
+
+
+def list_blamed_paths(changes: RefitChanges) -> set[str]:
+    """Return the files that break a declared bound."""
+    return {mean.path for limit in list_broken_limits(changes) for mean in limit.means or ()}
+
+
+def is_cause_in_additions(changes: RefitChanges) -> bool:
+    return any(limit.files or limit.means for limit in list_broken_limits(changes))
+
+
+def compute_rate_spread(changes: RefitChanges) -> float:
+    """Return the part of the rates' root mean square change that is not common to all rows."""
+    values = {limit.name: limit.value for limit in list_limits(changes)}
+    mean, rms = (values.get(name) or 0.0 for name in _RATE_LIMITS)
+    return math.sqrt(max(rms**2 - math.log1p(mean) ** 2, 0.0)) if mean > -1 else rms
+
+
+def select_causes(
+    changes: RefitChanges,
+    deliveries: Sequence[NewDelivery],
+    holds: Iterable[HoldRecord],
+    row_count: int,
+) -> Causes:
+    """Return those of `deliveries` to hold, beyond the model's `holds`, which may have ended.
+
+    `row_count` is that of the judged snapshot. A delivery behind a faulty one shares its broken
+    limits, so it is held only if the faulty ones cannot explain them.
+    """
+    names = {item.name for item in deliveries}
+    known = {hold.change.delivery: hold for hold in holds if hold.change.delivery in names}
+    figures = _index_figures(changes, deliveries)
+    broken = {limit.name: limit for limit in list_broken_limits(changes)}
+    rate_limits = [broken[name] for name in _RATE_LIMITS if name in broken]
+    rate_bound = (rate_limits[0].bound or 0.0) if rate_limits else math.inf
+    kept_count = row_count - (changes.new_blocks.row_count if changes.new_blocks else 0)
+
+    def breaks_mean_rate(selected: Iterable[NewDelivery]) -> bool:
+        blocks = [figures[item.name] for item in selected if item.name in figures]
+        return abs(_estimate_rate_change(blocks, kept_count)) > rate_bound
+
+    def breaks_ratio(name: str) -> bool:
+        if not (name in figures and (limit := broken.get("delivery_ratio"))):
+            return False
+        ratio = compute_delivery_ratio(figures[name])
+        return create_limit(limit.name, ratio, limit.bound).status == "broken"
+
+    proven, others = list[NewDelivery](), list[NewDelivery]()
+    for item in deliveries:
+        if item.name not in known:
+            is_proven = item.is_out_of_bounds or breaks_mean_rate([item])
+            is_proven |= breaks_ratio(item.name) or breaks_ratio(item.name + LARGEST_SUFFIX)
+            (proven if is_proven else others).append(item)
+    known_spread = max((hold.rate_spread for hold in known.values()), default=0.0)
+    is_unexplained = (
+        not (known or proven)
+        or any(limit.value is None for limit in rate_limits)
+        or breaks_mean_rate(others)
+        or compute_rate_spread(changes) - known_spread > rate_bound
+    )
+    if not is_unexplained:  # no figure shows the effect of a removal
+        others = [item for item in others if rate_limits and not item.has_additions]
+    return Causes(*({item.name: item.snapshot for item in items} for items in (proven, others)))
+
+
+def select_largest_blocks(row_counts: Mapping[str, int], row_count: int) -> Set[str]:
+    """Return the ids of the fewest blocks that have `row_count` rows together."""
+    selected = set()
+    for block_id in sorted(row_counts, key=lambda key: (-row_counts[key], key)):
+        if row_count <= 0:
+            break
+        selected.add(block_id)
+        row_count -= row_counts[block_id]
+    return selected
+
+
+def _index_figures(
+    changes: RefitChanges, deliveries: Sequence[NewDelivery]
+) -> Mapping[str, NewBlocks]:
+    """A result has no separate figures for a delivery that has all of its new blocks."""
+    if (blocks := changes.new_blocks) is None:
+        return {}
+    figures = blocks.deliveries or {}
+    names = [item.name for item in deliveries if item.has_additions]
+    return figures if figures.keys() & names or not names else figures | {names[-1]: blocks}
+
+
+def _estimate_rate_change(blocks: Collection[NewBlocks], kept_count: int) -> float:
+    """Return the change of the mean rate if `blocks` were the only rows beside the kept ones."""
+    excess = sum(item.actual - item.expected for item in blocks)
+    expected, row_count = sum(x.expected for x in blocks), sum(x.row_count for x in blocks)
+    if not excess:
+        return 0.0
+    return excess / expected * row_count / (kept_count + row_count) if expected else math.inf

@@ -1,0 +1,63 @@
+"""The verdict on a verified fit, from the dataset's holds and history."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from fewround.coordinator.models import causes, decisions, holds, records
+from fewround.coordinator.models.decisions import FitPlan
+from fewround.coordinator.models.lineage import Lineage
+from fewround.protocol.models import Hold, ModelResult, RunTarget
+from fewround.protocol.results import RefitChanges
+from fewround.store.repository import Repository
+
+
+async def judge_fit(
+    repository: Repository,
+    lineage: Lineage,
+    plan: FitPlan,
+    target: RunTarget,
+    job_id: str,
+    changes: RefitChanges | None,
+    stated_causes: Mapping[str, str] = {},
+) -> ModelResult:
+    """Return the fit as published or held. The caller has the models' lock until it is saved.
+
+    `stated_causes` has the snapshot of each delivery that an imported fit reports as held.
+    """
+    model, dataset = plan.model, repository.datasets[plan.model.dataset]
+    previous = plan.previous.snapshot if plan.previous else ""
+    found, hold = causes.Causes({}, {}), Hold(job_id, {}, previous_snapshot=previous)
+    if changes and changes.exceeds_max_rate_change:
+        earlier_holds = [  # without this job's own, so that a repeated call has the same verdict
+            item
+            for item in records.list_holds(repository, dataset.name)
+            if item.model == model.name
+            and (item.is_ended or not (item.job_id == job_id or holds.is_suspended(item, model)))
+        ]
+        deliveries = await lineage.describe_deliveries(
+            dataset.name, previous, target.snapshot, changes
+        )
+        row_count = dataset.snapshots[target.snapshot].summary.row_count
+        found = causes.select_causes(changes, deliveries, earlier_holds, row_count)
+        hold = replace(
+            hold,
+            includes_removals=not causes.is_cause_in_additions(changes),
+            rate_spread=causes.compute_rate_spread(changes),
+        )
+    digest = plan.previous.model_digest if plan.previous else ""
+    if digest not in ("", holds.compute_model_digest(model)):
+        hold = replace(hold, earlier_digests=dict.fromkeys(found.possible, digest))
+    hold = replace(hold, deliveries={**stated_causes, **found.proven, **found.possible})
+    covering = await lineage.list_holds(dataset.name, target.snapshot)
+    effective = [
+        item
+        for item in covering
+        if not holds.is_suspended(
+            item, model if item.model == model.name else records.find_model(repository, item.model)
+        )
+        and holds.is_applicable(item, model, plan.previous, target, dataset)
+    ]
+    result = decisions.judge_result(plan, target, changes, effective, hold, dataset)
+    own = (item.change.delivery for item in covering if item.model == model.name)
+    return replace(result, accepted_deliveries=tuple(dict.fromkeys([*own, *hold.deliveries])))
