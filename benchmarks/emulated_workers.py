@@ -102,6 +102,7 @@ class SharedState:
         self.runner = TaskRunner(BlockReader(scanner, 2**28), state_directory / "sums")
         self.generator = np.random.default_rng()
         self.files = {}  # by worker index
+        self.store_revision = None
         self._replies = {}
         self._inspected = None, False
         self._lock = asyncio.Lock()
@@ -261,6 +262,11 @@ class EmulatedWorker:
             case messages.HeartbeatRequest(sent_at):
                 progress = tuple(self.describe_progress())
                 await self.send_message(messages.Heartbeat(progress, probed_at=sent_at))
+            case messages.LeaderState(store_revision):
+                self.state.store_revision = store_revision
+            case messages.RevisionRequest(store_revision):
+                self.state.store_revision = store_revision
+                await self.send_message(messages.RevisionReply(store_revision.revision))
             case messages.Scan():
                 self.start_request(message.scan_id, self.answer_scan(message))
             case messages.UploadGrant():
@@ -362,7 +368,7 @@ class EmulatedWorker:
 
     async def send_registration(self):
         await self.first_report
-        await self.send_message(messages.Registration(None, ()))
+        await self.send_message(messages.Registration(self.state.store_revision, ()))
         await asyncio.sleep(self.index / self.state.dataset.worker_count)
         while True:
             self.state.dataset.check_presence(self.index)

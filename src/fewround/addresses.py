@@ -3,6 +3,7 @@
 import re
 import socket
 
+REQUEST_ID_HEADER = "Request-Id"
 _URL_PATTERN = r"(https?)://(?:\[([0-9a-fA-F:]+)\]|([\w.-]+))(?::([0-9]{1,5}))?/?"
 
 

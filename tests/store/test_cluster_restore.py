@@ -21,7 +21,7 @@ from fewround.protocol.api import DatasetCreation
 from fewround.protocol.messages import Registration
 from fewround.store.records import HeldBlock
 from fewround.store.sqlite import SqliteStore
-from fewround.worker.session import _RECENT_CONTACT_SECONDS
+from tests.coordinator.processes import get_worker_states, read_error_code
 from tests.support.cluster import run_cluster, run_command, wait_until
 from tests.support.commits import X
 from tests.support.leaders import Connection
@@ -130,6 +130,11 @@ def test_restart_on_sqlite_with_one_worker_that_kept_running_needs_a_confirmatio
     assert read_status_error(cluster) is None
 
 
+def wait_for_ready_worker(cluster):
+    wait_until(lambda: read_status_error(cluster) != "unreachable")
+    wait_until(lambda: any(x["state"] == "ready" for x in cluster.client.get_status()["workers"]))
+
+
 def restart_coordinators(cluster):
     """Leave one coordinator, whose process has followed no leader."""
     for index in (3, 2, 1):
@@ -138,34 +143,23 @@ def restart_coordinators(cluster):
 
 
 @pytest.mark.parametrize("cluster", [3], indirect=True)
-def test_restart_needs_only_one_worker_that_kept_running(cluster):
+@pytest.mark.parametrize("was_paused", [False, True])
+def test_restart_on_etcd_with_one_worker_that_kept_running_needs_a_confirmation(
+    cluster, was_paused
+):
+    """An old image of etcd would see the same workers."""
+    if was_paused:
+        cluster.pause("w0")
+        time.sleep(3)
+        cluster.resume("w0")
+        cluster.run_command(*FIT[:-1])
     cluster.kill("w1")
+    time.sleep(3 * was_paused)
     restart_coordinators(cluster)
-    wait_until(lambda: read_status_error(cluster) is None)
-
-
-@pytest.mark.parametrize("cluster", [3], indirect=True)
-def test_pause_under_a_leader_that_kept_running_does_not_block_a_restart(cluster):
-    cluster.pause("w0")
-    time.sleep(3)
-    cluster.resume("w0")
-    cluster.run_command(*FIT[:-1])
-    cluster.kill("w1")
-    time.sleep(3)
-    restart_coordinators(cluster)
-    wait_until(lambda: read_status_error(cluster) is None)
-
-
-@pytest.mark.parametrize("cluster", [3], indirect=True)
-def test_worker_that_was_paused_for_long_does_not_confirm_the_store(cluster):
-    cluster.kill("w1")
-    cluster.pause("w0")
-    time.sleep(_RECENT_CONTACT_SECONDS)
-    restart_coordinators(cluster)
-    cluster.resume("w0")
-    wait_until(lambda: read_status_error(cluster) != "unreachable")
-    wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
-    assert "fewround store confirm" in cluster.run_command("status").stdout
+    wait_for_ready_worker(cluster)
+    assert read_status_error(cluster) == "starting"
+    cluster.run_command("store", "confirm")
+    assert read_status_error(cluster) is None
 
 
 @pytest.mark.parametrize("cluster", [3], indirect=True)
@@ -173,7 +167,8 @@ def test_worker_that_missed_a_write_in_a_short_pause_does_not_confirm_the_store(
     cluster.run_command(*FIT[:-1])
     cluster.pause("w0")
     restart_coordinators(cluster)
-    wait_until(lambda: read_status_error(cluster) is None)
+    wait_for_ready_worker(cluster)
+    cluster.client.confirm_store()
     cluster.client.create_dataset("later", 1)
     for name in ("coordinator-1", "w1"):
         cluster.kill(name)
@@ -203,29 +198,81 @@ def test_failover_needs_only_one_worker(cluster):
         wait_until(lambda: cluster.client.get_status()["is_store_confirmed"])
 
 
-def test_next_delivery_reveals_an_old_image_that_no_node_can_detect(cluster, tmp_path):
-    """No connected node has a trace of the later commit, but the producer's next delivery has."""
-    cluster.run_command(*FIT[:-1])
+def create_later_dataset(cluster):
+    """Return the error's code, or None if the write is confirmed."""
+    return read_error_code(cluster, "/v1/datasets", {"name": "later", "worker_count": 1})
+
+
+def copy_store(cluster, image):
+    cluster.pause("coordinator-1")
+    shutil.copytree(cluster.get_node("coordinator-1").state_directory, image)
+    cluster.resume("coordinator-1")
+
+
+def replace_store(cluster, image):
+    cluster.kill("coordinator-1")
+    shutil.rmtree(directory := cluster.get_node("coordinator-1").state_directory)
+    image.rename(directory)
+
+
+def test_old_image_is_detected_after_a_write_that_most_workers_missed(cluster, tmp_path):
+    """The write is confirmed only after one of the workers has returned."""
     for name in ("w0", "w1", "coordinator-1"):
         cluster.kill(name)
-    directory = cluster.get_node("coordinator-1").state_directory
-    shutil.copytree(directory, tmp_path / "image")
+    shutil.copytree(cluster.get_node("coordinator-1").state_directory, tmp_path / "image")
     cluster.restart("coordinator-1")
     cluster.client.confirm_store()
-    header = {"format": 1, "dataset": "claims"}
-    for name, previous in (("monday", {}), ("tuesday", {"previous": "monday"})):
-        line = json.dumps(header | {"name": name} | previous)
-        (tmp_path / name).write_text(f'{line}\n{{"end": true}}')
-    cluster.client.commit_dataset("claims", delivery=tmp_path / "monday")
-    cluster.kill("coordinator-1")
-    shutil.rmtree(directory)
-    (tmp_path / "image").rename(directory)
+    assert create_later_dataset(cluster) == "too_few_workers"
+    assert "later" not in cluster.client.list_datasets()
+    cluster.restart("w0")
+    cluster.client.create_dataset("later", 1)
+    cluster.kill("w0")
+    replace_store(cluster, tmp_path / "image")
     cluster.restart("w0", "w1", "coordinator-1")
-    wait_until(lambda: read_status_error(cluster) is None)
-    words = ("dataset", "commit", "claims", "--delivery", tmp_path / "tuesday")
-    refusal = cluster.run_json(*words, exit_code=3)
-    assert [obstacle["code"] for obstacle in refusal["obstacles"]] == ["out_of_order"]
-    cluster.run_command(*words, tmp_path / "monday")
+    wait_until(lambda: read_status_error(cluster) in (None, "store_behind"))
+    assert read_status_error(cluster) == "store_behind"
+
+
+@pytest.mark.parametrize("worker_count", [3])
+def test_write_waits_for_paused_workers_and_a_confirmation_replaces_them(cluster):
+    for name in ("w0", "w1", "w2"):
+        cluster.pause(name)
+    assert create_later_dataset(cluster) == "too_few_workers"
+    for name in ("w0", "w1"):
+        cluster.kill(name)
+    cluster.resume("w2")
+    wait_for_ready_worker(cluster)
+    assert create_later_dataset(cluster) == "too_few_workers"
+    cluster.run_command("store", "confirm")
+    assert create_later_dataset(cluster) is None
+
+
+@pytest.mark.parametrize("worker_count", [3])
+def test_detected_old_store_stays_refused_without_the_worker_that_revealed_it(cluster, tmp_path):
+    cluster.kill("w0")
+    copy_store(cluster, tmp_path / "image")
+    cluster.client.create_dataset("later", 1)
+    replace_store(cluster, tmp_path / "image")
+    cluster.restart("coordinator-1")
+    wait_until(lambda: read_status_error(cluster) == "store_behind")
+    for name in ("w1", "w2"):
+        cluster.kill(name)
+    cluster.restart("coordinator-1", "w0")
+    wait_until(lambda: read_status_error(cluster) not in ("unreachable", "not_leader"))
+    assert read_status_error(cluster) == "store_behind"
+    assert read_error_code(cluster, "/v1/store/confirm", {}) == "store_behind"
+
+
+def test_worker_without_its_state_does_not_confirm_a_store(cluster, tmp_path):
+    cluster.kill("w0")
+    copy_store(cluster, tmp_path / "image")
+    cluster.client.create_dataset("later", 1)
+    cluster.kill("w1")
+    shutil.rmtree(cluster.get_node("w1").state_directory)
+    replace_store(cluster, tmp_path / "image")
+    cluster.restart("w0", "w1", "coordinator-1")
+    wait_until(lambda: set(get_worker_states(cluster).values()) == {"ready"})
+    assert read_status_error(cluster) == "starting"
 
 
 def test_old_image_is_not_confirmed_by_a_running_worker_that_missed_a_write(cluster, tmp_path):
@@ -282,10 +329,8 @@ def test_old_image_is_not_confirmed_by_a_worker_that_was_cut_off(cluster, tmp_pa
     assert read_status_error(cluster) == "starting"
 
 
-@pytest.mark.parametrize("has_standbys", [False, True])
 @run_in_event_loop
-async def test_half_of_the_workers_confirm_a_store_only_on_etcd(tmp_path, has_standbys):
-    """There, a rolling restart with one of two workers down leaves the same evidence."""
+async def test_half_of_the_workers_do_not_confirm_an_old_image(tmp_path):
     async with open_repository(SqliteStore(tmp_path / "store")) as repository:
         await repository.create_dataset(DatasetCreation(name="claims", worker_count=2))
         blocks = {X.block_id: HeldBlock(X.block_id, X.path, X.row_count, ("other", "worker"))}
@@ -293,21 +338,13 @@ async def test_half_of_the_workers_confirm_a_store_only_on_etcd(tmp_path, has_st
         await repository.commit_snapshot(
             repository.datasets["claims"], blocks, members, committed_members=members
         )
-        registration = Registration(repository.store_revision, (), has_recent_leader=True)
+        registration = Registration(repository.store_revision, ())
     shutil.copytree(tmp_path / "store", tmp_path / "image")
     async with open_repository(SqliteStore(tmp_path / "store")) as repository:
         await repository.create_dataset(DatasetCreation(name="later", worker_count=1))
     async with open_repository(SqliteStore(tmp_path / "image")) as repository:
         connections = {"worker": Connection()}  # it was cut off from the later write
         caches = DatasetCaches(tmp_path, connections)
-        leader = Leader(
-            "leader",
-            repository,
-            connections,
-            0.0,
-            Mock(latest=None),
-            caches,
-            has_standbys=has_standbys,
-        )
+        leader = Leader("leader", repository, connections, 0.0, Mock(latest=None), caches)
         leader.handle_message(connections["worker"], registration, 0)
-        assert leader._has_quorum() == has_standbys
+        assert not leader._has_quorum()

@@ -58,7 +58,7 @@ async def run_leader(store, checks_submissions=False):
                 return_value=CheckResult()
             )
         task = asyncio.create_task(leader.run())
-        leader.handle_message(connection, Registration(None, ()), 0)
+        leader.handle_message(connection, Registration(repository.store_revision, ()), 0)
         while not leader._is_confirmed:
             await asyncio.sleep(0.01)
         leader.driver.core.registry.advance_clock = lambda seconds: None  # the worker is never late

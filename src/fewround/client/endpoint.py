@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from http.client import HTTPConnection, HTTPException
 
-from fewround.addresses import parse_url
+from fewround.addresses import REQUEST_ID_HEADER, parse_url
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 PENDING_INTERVAL_SECONDS = 1.0
@@ -50,6 +50,7 @@ class Endpoint:
         on_pending: Callable[[], None],
         stall_timeout: float = STALL_TIMEOUT_SECONDS,
         on_connected: Callable[[socket.socket], None] = lambda _: None,
+        request_id: str = "",
     ) -> tuple[int, bytes]:
         """Return the status code and the body of the response, or raise `OSError`.
 
@@ -59,6 +60,7 @@ class Endpoint:
         """
         headers = {"Content-Type": "application/json"}
         headers |= {"Authorization": f"Bearer {token}"} if token else {}
+        headers |= {REQUEST_ID_HEADER: request_id} if request_id else {}
         idle_stream = self._take_idle_stream()
         stream = idle_stream or self._open_connection()
         connection = HTTPConnection(self._host, self._port)

@@ -1,6 +1,7 @@
 """Sends requests to the leader, through restarts, pauses and changes of leader."""
 
 import json
+import os
 import socket
 import time
 from collections.abc import Callable, Sequence
@@ -41,7 +42,7 @@ def compute_backoff(started_at: float, minimum_seconds: float) -> float:
 
 
 class Transport:
-    """Repeats a request until a leader answers it, so every request must be idempotent."""
+    """Repeats a request until a leader answers it. All copies of a write have one request id."""
 
     def __init__(
         self,
@@ -62,18 +63,18 @@ class Transport:
 
     def send_request(self, method: str, path: str, body: bytes = b"") -> tuple[int, bytes]:
         """Return the status code and the body of a successful response, or raise `ClientError`."""
-        outage = Outage()
+        outage, request_id = Outage(), "" if method == "GET" else os.urandom(16).hex()
         while True:
             leader = self._leader or self._find_leader(outage)
             if leader is not None:
-                response = self._attempt_request(leader, method, path, body, outage)
+                response = self._attempt_request(leader, method, path, body, request_id, outage)
                 if response is not None:
                     return response
             self._check_outage(outage)
             time.sleep(compute_backoff(outage.started_at, RETRY_SECONDS))
 
     def _attempt_request(
-        self, leader: Endpoint, method: str, path: str, body: bytes, outage: Outage
+        self, leader: Endpoint, method: str, path: str, body: bytes, request_id: str, outage: Outage
     ) -> tuple[int, bytes] | None:
         """Return None if the request must be repeated."""
         sent_at = next_probe_at = time.monotonic()
@@ -96,7 +97,7 @@ class Transport:
         stall_timeout = STALL_TIMEOUT_SECONDS * 2**outage.stall_count
         try:
             status_code, content = leader.send_request(
-                method, path, sent_token, body, check_leader, stall_timeout
+                method, path, sent_token, body, check_leader, stall_timeout, request_id=request_id
             )
         except StalledConnectionError as error:
             outage.stall_count += 1

@@ -15,6 +15,7 @@ STATUS_CODES = {
     "starting": 503,
     "store_behind": 503,
     "store_unavailable": 503,
+    "too_few_workers": 503,
     "store_full": 507,
 }
 

@@ -62,6 +62,16 @@ class LeaderState(_Message, frozen=True):
     active_job_ids: frozenset[str]
 
 
+class RevisionRequest(_Message, frozen=True):
+    """Asks a worker to save the store's revision on its disk, and to reply with `RevisionReply`."""
+
+    store_revision: StoreRevision
+
+
+class RevisionReply(_Message, frozen=True):
+    revision: int
+
+
 class LeaderStateRequest(_Message, frozen=True):
     """A worker's probe of its leader, which replies with `LeaderState` if it serves requests."""
 
@@ -151,7 +161,6 @@ class Registration(_Message, frozen=True):
     store_revision: StoreRevision | None
     cached_block_ids: tuple[str, ...]  # without those of `OwnRanges`
     cache_row_count: int | None = None  # the rows of a typical model that fit in its cache
-    has_recent_leader: bool = False  # this process was just connected to a leader that served
     zone: Zone | None = None
     core_count: Annotated[int, Meta(ge=1)] = 1
     allowed_locations: tuple[str, ...] = ()
@@ -351,6 +360,7 @@ CoordinatorMessage = (
     RegistrationRequest
     | HeartbeatRequest
     | LeaderState
+    | RevisionRequest
     | Scan
     | Task
     | Cancellation
@@ -367,6 +377,7 @@ WorkerMessage = (
     | OwnRanges
     | Heartbeat
     | LeaderStateRequest
+    | RevisionReply
     | ScanReply
     | Contribution
     | SummableContribution

@@ -14,6 +14,17 @@ AuditLine = dict[str, Any]
 
 audit_logger = structlog.get_logger(audit=True)
 PENDING_LINE = ContextVar[AuditLine | None]("PENDING_LINE", default=None)
+_RECOVERABLE_EVENTS = frozenset(
+    (
+        "job_accepted",
+        "job_deleted",
+        "job_expired",
+        "run_accepted",
+        "result_refused",
+        "result_failed",
+        "store_confirmed",
+    )
+)
 
 
 @contextmanager
@@ -28,6 +39,17 @@ def audit_write(event: str, **fields: object) -> Iterator[None]:
         log_pending_line()
     finally:
         PENDING_LINE.reset(token)
+
+
+def is_decision(line: AuditLine | None) -> bool:
+    """Return whether the loss of this line's write would go unnoticed.
+
+    A lost submission, cancellation or refusal shows as an unknown or unfinished job or run, and a
+    lost deletion of a job only takes space. These writes must succeed while workers are down.
+    """
+    if not line or line["event"] in _RECOVERABLE_EVENTS:
+        return False
+    return bool(line["event"] != "job_finished" or line["status"] == "complete")
 
 
 def log_pending_line() -> None:

@@ -93,7 +93,8 @@ class DatasetRepository(JobRepository):
         self, name: str, update: Callable[[DatasetRecord], DatasetRecord]
     ) -> DatasetRecord:
         """Save `update` of the current record. Its `snapshots` and `deliveries` must stay."""
-        await self._save_dataset(dataset := update(self._datasets[name]))
+        if (dataset := update(self._datasets[name])) != self._datasets[name]:
+            await self._save_dataset(dataset)
         return dataset
 
     def find_delivery(self, dataset: str, name: str) -> DeliveryRecord | None:

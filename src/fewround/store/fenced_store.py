@@ -12,7 +12,8 @@ import zstandard
 from msgspec.structs import replace
 
 from fewround.protocol.datasets import StoreRevision
-from fewround.store.audit_lines import PENDING_LINE, AuditLine, audit_logger, log_line
+from fewround.store.audit_lines import PENDING_LINE, AuditLine, audit_logger, is_decision, log_line
+from fewround.store.client_requests import get_pending_request, list_expired_receipts
 from fewround.store.entries import (
     MAXIMUM_INLINE_BYTES,
     decode_head,
@@ -27,6 +28,7 @@ from fewround.store.entries import (
 from fewround.store.interface import (
     MAXIMUM_WRITE_BYTES,
     MAXIMUM_WRITE_KEY_COUNT,
+    ConflictError,
     LeadershipLostError,
     Store,
     StoreCorruptionError,
@@ -40,6 +42,7 @@ from fewround.store.records import (
     EXCHANGE_LOG_PREFIX,
     HEAD_KEY,
     LEADERSHIP_PREFIX,
+    RECEIPT_PREFIX,
     STORE_FORMAT_VERSION,
     Head,
 )
@@ -61,6 +64,8 @@ class FencedStore:
         self.head = head
         self._store = store
         self.log_eviction_count = 0  # how often a full store has deleted the exchange logs
+        self.receipts: dict[str, float] = {}  # the time of each, by id, oldest first
+        self.decision_revision = 0  # of this leadership's last write that `is_decision`
         self._number = store.leadership_number
         self._last_revisions: dict[str, int] = {}
         self._overflow_prefixes: dict[str, str] = {}  # of the records read or written, by key
@@ -87,6 +92,8 @@ class FencedStore:
             use_reserve=True,
         )
         await fenced_store._delete_staged_blobs()
+        receipts = await fenced_store.read_records(RECEIPT_PREFIX, float)
+        fenced_store.receipts = dict(sorted(receipts.items(), key=lambda item: item[1]))
         fenced_store._last_revisions = await fenced_store.read_records(LEADERSHIP_PREFIX, int)
         return fenced_store
 
@@ -136,8 +143,8 @@ class FencedStore:
                 await self.write({key: msgspec.Raw(value) for key, value in group.items()}, {})
 
     async def save_newer_node(self, node: str) -> None:
-        """Set `Head.newer_node`. The call must not overlap with `write`."""
-        if node != self.head.newer_node:
+        """Set `Head.newer_node`, unless it is set. The call must not overlap with `write`."""
+        if not self.head.newer_node:
             self.head = replace(self.head, newer_node=node)
             with suppress(StoreFullError):  # the next write saves it
                 await self.write({}, {})
@@ -158,6 +165,7 @@ class FencedStore:
         *,
         use_reserve: bool = False,
         further_audit_lines: Iterable[AuditLine | None] = (),
+        receipt_ids: Sequence[str] = (),
     ) -> None:
         """Write `records` and new `blobs` (compressed, by prefix). Calls must not overlap.
 
@@ -166,8 +174,22 @@ class FencedStore:
         blobs whose deletions exceed it, and the next write deletes them.
 
         Exchange logs never make a write fail: a full store deletes them all, and tries again.
+
+        A client's request is checked again here, and its effect is saved with its receipt.
         """
-        lines = list(filter(None, (PENDING_LINE.get(), *further_audit_lines)))
+        line, request = PENDING_LINE.get(), get_pending_request()
+        if request:
+            request.check_write(line)
+            if line and request.receipt_id:
+                self.check_unanswered(request.receipt_id)
+                receipt_ids = *receipt_ids, request.receipt_id
+        lines = list(filter(None, (line, *further_audit_lines)))
+        has_decision, is_effect = any(map(is_decision, lines)), bool(line)
+        use_reserve = use_reserve or not (records or _has_exchange_log(blobs))
+        expired_ids = list_expired_receipts(self.receipts)
+        receipts = dict.fromkeys((x for x in receipt_ids if x not in self.receipts), time.time())
+        records = {**records, **{RECEIPT_PREFIX + key: at for key, at in receipts.items()}}
+        deleted_prefixes = *deleted_prefixes, *(RECEIPT_PREFIX + key for key in expired_ids)
         try:
             await self._write_entries(records, blobs, deleted_prefixes, use_reserve, lines)
         except StoreFullError:
@@ -176,6 +198,20 @@ class FencedStore:
             await self._write_transaction({}, [EXCHANGE_LOG_PREFIX], use_reserve=True)
             self.log_eviction_count += 1
             await self._write_entries(records, blobs, deleted_prefixes, use_reserve, lines)
+        for key in expired_ids:
+            del self.receipts[key]
+        self.receipts |= receipts
+        if has_decision:
+            self.decision_revision = self.head.revision
+        if request and is_effect:
+            request.is_pending = False
+
+    def check_unanswered(self, receipt_id: str) -> None:
+        if receipt_id in self.receipts:
+            raise ConflictError(
+                "An earlier copy of this request was handled, and the state has changed since. "
+                "To apply it to the present state, repeat the command."
+            )
 
     async def has_entries(self, prefix: str) -> bool:
         async for _ in self._store.iterate_range(prefix, get_prefix_stop(prefix), 1):
@@ -191,8 +227,7 @@ class FencedStore:
         audit_lines: Sequence[AuditLine],
     ) -> None:
         values, overflow = _encode_records(records)
-        is_log = _has_exchange_log(blobs)
-        blobs, use_reserve = {**blobs, **overflow}, use_reserve or not (values or is_log)
+        blobs = {**blobs, **overflow}
         replaced = {x: self._overflow_prefixes[x] for x in values if x in self._overflow_prefixes}
         *staged, last = group_entries(split_blobs(blobs), sum(map(len, values.values())))
         if last and len(last) + len(values) > MAXIMUM_WRITE_KEY_COUNT:

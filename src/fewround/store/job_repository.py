@@ -1,6 +1,7 @@
 """The part of the repository that has jobs, their results and their assignment logs."""
 
 import asyncio
+import time
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -12,6 +13,12 @@ from msgspec.structs import replace
 from fewround.lru import LruCache
 from fewround.protocol.api import FINAL_STATES, AnySubmission, JobStatus
 from fewround.store.audit_lines import PENDING_LINE, AuditLine
+from fewround.store.client_requests import (
+    RECEIPT_SECONDS,
+    ClientRequest,
+    compute_receipt_id,
+    get_pending_request,
+)
 from fewround.store.fenced_store import FencedStore, compress_blob
 from fewround.store.interface import (
     MAXIMUM_WRITE_BYTES,
@@ -45,11 +52,20 @@ class _NewJob:
     status: JobStatus
     submission: AnySubmission
     audit_line: AuditLine | None
+    request: ClientRequest | None
     blob: bytes = b""
 
     async def compress_submission(self) -> bytes:
         self.blob = self.blob or await compress_blob(msgspec.json.encode(self.submission))
         return self.blob
+
+    def is_allowed(self) -> bool:
+        """If not, the job's own write raises the error to its own client."""
+        with suppress(Exception):
+            if self.request:
+                self.request.check_write(self.audit_line)
+            return True
+        return False
 
 
 class JobRepository(RecordRepository):
@@ -91,7 +107,10 @@ class JobRepository(RecordRepository):
 
         New jobs that wait for the store together share a write, as do those of a run.
         """
-        job = _NewJob(replace(status, progress=None), submission, PENDING_LINE.get())
+        if status.request_id and status.job_id not in self._jobs:
+            self._store.check_unanswered(compute_receipt_id(status.submitter, status.request_id))
+        status = replace(status, progress=None)
+        job = _NewJob(status, submission, PENDING_LINE.get(), get_pending_request())
         self._new_jobs.append(job)
         await self._write_new_jobs(job)
 
@@ -112,6 +131,8 @@ class JobRepository(RecordRepository):
             )
             if byte_count > _MAXIMUM_SHARED_BYTES or job_id in jobs or job_id in self._jobs:
                 break
+            if not job.is_allowed():
+                break
             jobs[job.status.job_id] = job
         if others := list(jobs.values())[1:]:
             with suppress(StoreFullError):  # a smaller write may fit
@@ -128,6 +149,8 @@ class JobRepository(RecordRepository):
             further_audit_lines=[job.audit_line for job in others],
         )
         self._jobs |= {key: job.status for key, job in jobs.items()}
+        for request in filter(None, (job.request for job in others)):
+            request.is_pending = False
 
     def has_request_id(self, job: JobStatus, request_id: str) -> bool:
         """Return whether a submission with `request_id` has returned `job`."""
@@ -242,14 +265,20 @@ class JobRepository(RecordRepository):
 
     @serialize_write
     async def delete_job(self, job_id: str) -> None:
-        """Delete a job, and its assignment log unless another uses it, even in a full store."""
-        log_id = self._jobs[job_id].assignment_log
+        """Delete a job, and its assignment log unless another uses it, even in a full store.
+
+        Its recent `request_id` leaves a receipt, so that a delayed submission starts no other job.
+        """
+        status = self._jobs[job_id]
+        log_id, receipt_ids = status.assignment_log, []
+        if status.request_id and status.submitted_at > time.time() - RECEIPT_SECONDS:
+            receipt_ids.append(compute_receipt_id(status.submitter, status.request_id))
         prefixes = [f"{key}{job_id}/" for key in (JOB_PREFIX, SUBMISSION_PREFIX, RESULT_PREFIX)]
         if log_id and sum(job.assignment_log == log_id for job in self._jobs.values()) == 1:
             prefixes.append(f"{ASSIGNMENT_PREFIX}{log_id}/")
         if job_id in self._request_ids:
             prefixes.append(f"{REQUEST_PREFIX}{job_id}/")
-        await self._store.write({}, {}, prefixes)
+        await self._store.write({}, {}, prefixes, receipt_ids=receipt_ids)
         del self._jobs[job_id]
         self._results.pop_value(job_id)
         self._request_ids.pop(job_id, None)

@@ -18,6 +18,7 @@ from fewround.store.interface import (
 from fewround.store.records import (
     FAILURE_PREFIX,
     MODULE_RECORD_TYPES,
+    RECEIPT_PREFIX,
     format_sequence_key,
 )
 
@@ -155,8 +156,32 @@ class RecordRepository:
 
     @serialize_write
     async def save_newer_node(self, node: str) -> None:
-        """Record for backups that `node` has seen a later state. An empty name clears that."""
+        """Record that `node` has seen a later state. Only a restore clears that."""
         await self._store.save_newer_node(node)
+
+    @property
+    def newer_node(self) -> str:
+        return self._store.head.newer_node
+
+    @property
+    def decision_revision(self) -> int:
+        return self._store.decision_revision
+
+    def repeat_decision(self) -> None:
+        """Treat all writes so far as decisions, since a response may report an earlier leader's."""
+        self._store.decision_revision = self._store.head.revision
+
+    def has_receipt(self, receipt_id: str) -> bool:
+        return receipt_id in self._store.receipts
+
+    @serialize_write
+    async def save_receipt(self, receipt_id: str) -> None:
+        """Record the answer of a request without an effect, so that no later copy has one."""
+        if not self.has_receipt(receipt_id):
+            key, now = RECEIPT_PREFIX + receipt_id, time.time()
+            with suppress(StoreFullError):  # beyond the reserve, only this leader remembers it
+                await self._save_request_record(key, now, now)
+            self._store.receipts[receipt_id] = now
 
     def get_failure_time(self, name: str, cause: str) -> float | None:
         return self._failure_times.get(f"{name}/{cause}")

@@ -35,6 +35,8 @@ HOLD_PREFIX = "holds/"  # + dataset/: DatasetHolds
 RUN_PREFIX = "runs/"  # + dataset/sequence/: RunRecord
 OUTPUT_PREFIX = "outputs/"  # + name/: OutputRecord
 WORKER_PREFIX = "workers/"  # + "all/": WorkerRecord
+QUORUM_PREFIX = "quorums/"  # + "all/": one `Quorum`, or two during a change
+RECEIPT_PREFIX = "receipts/"  # + digest/: the time at which a request was handled
 
 # Blobs: compressed, split into chunks under the prefix, and never overwritten.
 SUBMISSION_PREFIX = "submissions/"  # + job id/
@@ -75,7 +77,7 @@ class Head(Struct, frozen=True, kw_only=True):
         str, ...
     ] = ()  # blobs that no record refers to, as in an unfinished write
     written_at: float = 0.0
-    newer_node: str = ""  # a node that has seen a later state, until the store is confirmed
+    newer_node: str = ""  # a node that has seen a later state, until a restore
     audit_line: dict[str, Any] | None = None  # of the last write; see `audit_lines`
     further_audit_lines: tuple[dict[str, Any], ...] = ()  # of a write that saves several jobs
 
@@ -96,6 +98,13 @@ class WorkerRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     zones: dict[str, str] = {}  # by worker that has one
     draining_workers: frozenset[str] = frozenset()
+
+
+class Quorum(Struct, frozen=True):
+    """A write is confirmed once `write_count` of `workers` have saved its revision."""
+
+    workers: frozenset[str]
+    write_count: int
 
 
 class OutputRecord(Struct, frozen=True):
@@ -241,11 +250,12 @@ class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 # The records of other modules, by prefix. `Repository.get_records` has them in memory, and
 # `write_records` changes them. Backups, restores and `store verify` need no further entry.
-MODULE_RECORD_TYPES: dict[str, type] = {
+MODULE_RECORD_TYPES: dict[str, Any] = {
     HOLD_PREFIX: DatasetHolds,
     MODEL_PREFIX: ModelRecord,
     MODEL_RESULT_PREFIX: ModelResult,
     OUTPUT_PREFIX: OutputRecord,
+    QUORUM_PREFIX: tuple[Quorum, ...],
     RUN_PREFIX: RunRecord,
     WORKER_PREFIX: WorkerRecord,
 }
@@ -260,6 +270,7 @@ RECORD_TYPES: dict[str, Any] = {
     REFUSAL_PREFIX: RefusedCommit,
     REQUEST_PREFIX: str,
     FAILURE_PREFIX: float,
+    RECEIPT_PREFIX: float,
     ATTEMPT_PREFIX: AttemptRecord,
 }
 ALL_PREFIXES = (*RECORD_TYPES, *BLOB_PREFIXES)

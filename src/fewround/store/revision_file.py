@@ -63,6 +63,10 @@ class RevisionFile:
         asyncio.get_running_loop().run_in_executor(self._executor, self._save_revision)
         return True
 
+    async def wait_for_save(self) -> None:
+        """Return once `latest` is on disk, or its write has failed."""
+        await asyncio.get_running_loop().run_in_executor(self._executor, self._save_revision)
+
     def _save_revision(self) -> None:
         store_revision = self.latest
         try:

@@ -36,7 +36,6 @@ from fewround.worker.health import Health, RejectedError
 from fewround.worker.idle import IdleQueue
 from fewround.worker.inventories import InventoryService
 from fewround.worker.outputs import OutputService
-from fewround.worker.pauses import PauseDetector
 from fewround.worker.pool import EnginePool
 from fewround.worker.precompilation import compile_kernels
 from fewround.worker.preparation import Preparation
@@ -148,7 +147,6 @@ async def _serve_coordinators(
         tasks,
         preparation,
         attempts,
-        PauseDetector(),
         ShareService(scanner, core_count),
         OutputService(settings.open_output_directory()),
         configuration.zone,
@@ -173,7 +171,6 @@ async def _serve_coordinators(
         set_token(configuration)
         await asyncio.gather(
             watch_token_file(token_file, set_token),
-            worker.pauses.run_ticks(),
             worker.shares.run_reports(),
             worker.outputs.delete_ended_jobs(),
             *(

@@ -1,7 +1,6 @@
 """A worker's side of one connection to a coordinator."""
 
 import asyncio
-import math
 import time
 from collections.abc import Coroutine, Mapping
 from dataclasses import dataclass, field
@@ -37,6 +36,8 @@ from fewround.protocol.messages import (
     PreparationRequest,
     Registration,
     RegistrationRequest,
+    RevisionReply,
+    RevisionRequest,
     RowRange,
     Scan,
     ScanReply,
@@ -64,15 +65,11 @@ from fewround.worker.engine import Engine, describe_error
 from fewround.worker.hash_samples import HashSampleService
 from fewround.worker.inventories import InventoryService
 from fewround.worker.outputs import OutputService
-from fewround.worker.pauses import PauseDetector
 from fewround.worker.preparation import Preparation
 from fewround.worker.retained_tasks import RetainedTasks
 from fewround.worker.shares import ShareService
 from fewround.worker.tasks import TaskService
 from fewround.worker.uploads import Uploader
-
-# It covers a coordinator's restart. A worker without a leader for longer may have missed writes.
-_RECENT_CONTACT_SECONDS = 30.0
 
 _THREADED_REPLY_BYTES = 2**22  # encoding more would delay the reply to a probe, and cause hedges
 
@@ -90,7 +87,6 @@ class Worker:
     tasks: TaskService
     preparation: Preparation
     attempts: TaskAttempts
-    pauses: PauseDetector
     shares: ShareService
     outputs: OutputService
     zone: str | None = None
@@ -107,7 +103,6 @@ class Session:
         self._requests: dict[object, asyncio.Task[None]] = {}  # the scans and tasks in progress
         self._sent_at = 0.0
         self._leader_replied = asyncio.Event()  # cleared while a `LeaderStateRequest` is unanswered
-        self._contact_at = -math.inf  # the last heartbeat of an unbroken series since registration
         self._deltas = InventoryDeltas()
         self._request_deltas = RequestDeltas()
         self._uploader = Uploader(self._send_frame)
@@ -126,14 +121,6 @@ class Session:
                 self._leader_replied.set()
                 await self._handle_message(decode_coordinator_message(frame.data))
             raise ConnectionError(self._socket.exception() or "closed by the coordinator")
-
-    @property
-    def has_recent_contact(self) -> bool:
-        """After a pause, the socket may be closed unnoticed, so it must outlast one heartbeat."""
-        return self._contact_at > max(
-            time.monotonic() - _RECENT_CONTACT_SECONDS,
-            self._worker.pauses.get_resume_time() + IDLE_HEARTBEAT_SECONDS / 2,
-        )
 
     async def probe_leader(self) -> None:
         """Return after the coordinator's next message. Concurrent calls share one request."""
@@ -165,6 +152,9 @@ class Session:
                 self._requests[token, index].cancel()
             case LeaderState():
                 self._record_leader_state(message)
+            case RevisionRequest(store_revision):
+                self._record_revision(store_revision)
+                self._group.create_task(self._acknowledge_revision(store_revision.revision))
             case PreparationRequest():
                 worker.preparation.record_request(message)
                 requests = *message.requests, *message.used_requests
@@ -189,20 +179,22 @@ class Session:
                         worker.revision_file.latest,
                         tuple(block_ids.difference(reported)),
                         worker.tasks.segments.cache_row_count,
-                        bool(worker.leader_session and worker.leader_session.has_recent_contact),
                         worker.zone,
                         worker.shares.core_count,
                         worker.shares.scanner.storage.allowed_locations,
                         worker.shares.scanner.list_shared_datasets(),
                     )
                 )
-                self._contact_at = time.monotonic()
                 await self._send_heartbeat()
                 self._group.create_task(self._send_heartbeats())
 
     def _record_revision(self, store_revision: StoreRevision) -> None:
         if not self._worker.revision_file.record_revision(store_revision):
             raise ConnectionError("a later leader has replaced this coordinator")
+
+    async def _acknowledge_revision(self, revision: int) -> None:
+        await self._worker.revision_file.wait_for_save()
+        await self._send_message(RevisionReply(revision))
 
     def _record_leader_state(self, leader_state: LeaderState) -> None:
         worker = self._worker
@@ -297,8 +289,6 @@ class Session:
     async def _send_heartbeats(self) -> None:
         while True:
             await asyncio.sleep(self._sent_at + IDLE_HEARTBEAT_SECONDS - time.monotonic())
-            if time.monotonic() - self._contact_at < _RECENT_CONTACT_SECONDS:
-                self._contact_at = time.monotonic()
             if time.monotonic() - self._sent_at > IDLE_HEARTBEAT_SECONDS / 2:
                 await self._send_heartbeat()
 

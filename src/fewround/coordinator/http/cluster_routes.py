@@ -4,13 +4,13 @@ import prometheus_client
 from aiohttp import web
 
 from fewround.coordinator import metrics
-from fewround.coordinator.access.audit import audit_logger
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http.middleware import COORDINATOR, create_json_response, get_submitter
 from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.leadership.leader import Access, Leader
 from fewround.protocol.api import ClusterStatus
 from fewround.protocol.responses import HealthStatus, WorkerList
+from fewround.store.audit_lines import audit_write
 
 
 def create_cluster_routes() -> list[Route]:
@@ -79,8 +79,8 @@ async def _list_workers(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _confirm_store(request: web.Request, leader: Leader) -> web.Response:
-    leader.confirm_store()
-    audit_logger.info("store_confirmed", submitter=get_submitter(request).name)
+    with audit_write("store_confirmed", submitter=get_submitter(request).name):
+        await leader.accept_confirmation()
     return create_json_response(describe_cluster(request, leader))
 
 

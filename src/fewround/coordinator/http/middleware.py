@@ -9,6 +9,7 @@ import structlog
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from fewround.addresses import REQUEST_ID_HEADER
 from fewround.coordinator.access.tokens import Submitter, authenticate_client
 from fewround.coordinator.connections.worker_socket import read_authorization
 from fewround.coordinator.errors import ApiError
@@ -17,6 +18,8 @@ from fewround.coordinator.http.route_table import JOB_PARAMETERS, READ_METHODS, 
 from fewround.coordinator.leadership.leader import Access, Leader
 from fewround.coordinator.leadership.service import Coordinator
 from fewround.protocol.responses import ErrorDetails, ErrorResponse
+from fewround.store.audit_lines import AuditLine, is_decision
+from fewround.store.client_requests import ClientRequest, attribute_writes, compute_receipt_id
 from fewround.store.interface import (
     ConflictError,
     StoreCorruptionError,
@@ -32,6 +35,8 @@ _SUBMITTER = web.RequestKey("submitter", Submitter)
 _RESPONSE_CHUNK_BYTES = 2**22  # one write is encrypted without a pause for other tasks
 # Waiting clients repeat these requests, whose handlers change nothing.
 _CANCELLABLE_ROUTES = frozenset({"/readyz", "/v1/jobs/{job_id}", "/v1/jobs/{job_id}/result"})
+# These refusals depend on the state, so a delayed copy of the request could pass.
+_STATE_ERROR_CODES = ("invalid_request", "not_found", "conflict", "last_copies")
 _STORE_ERROR_CODES: dict[type[Exception], str] = {
     ConflictError: "conflict",
     StoreFullError: "store_full",
@@ -78,7 +83,7 @@ def add_routes(application: web.Application, routes: Sequence[Route]) -> None:
     application[ROUTES] = {(route.method, route.pattern): route for route in routes}
     for route in routes:
         handler = route.handler if route.access is None else require_leader(route, route.access)
-        application.add_routes([web.route(route.method, route.path, handler)])
+        application.add_routes([web.route(route.method, route.router_path, handler)])
 
 
 @web.middleware
@@ -169,8 +174,13 @@ def require_leader(route: Route, access: Access) -> Handler:
         leader = coordinator.get_leader(access)
         try:
             _check_subjects(request, route, leader)
-            response = await route.handler(request, leader)
-            if request.method in READ_METHODS:  # it may have waited for an hour
+            if route.may_write:
+                response = await _handle_write(request, route, leader)
+            else:
+                response = await route.handler(request, leader)
+            if leader.is_serving and (access is Access.CURRENT or route.may_write):
+                await leader.acknowledgements.wait_for_decisions()
+            if not route.may_write:  # it may have waited for an hour
                 check_reloaded_token()
                 _check_subjects(request, route, leader)
         except Exception:  # an error such as "not found" is a statement about the state too
@@ -180,6 +190,43 @@ def require_leader(route: Route, access: Access) -> Handler:
         return response
 
     return handle_request
+
+
+async def _handle_write(request: web.Request, route: Route, leader: Leader) -> web.StreamResponse:
+    """Run the handler, so that its effect is authorized when it is saved, and is saved once."""
+    submitter, repository = get_submitter(request), leader.repository
+
+    def check_submitter() -> None:
+        if _authenticate_request(request, route.pattern) != submitter:
+            message = "The token's role or limits have changed since this request began. Repeat it."
+            raise ApiError("forbidden", message)
+
+    def check_write(line: AuditLine | None) -> None:
+        check_submitter()
+        if line:
+            _check_subjects(request, route, leader)
+        if leader.is_serving and is_decision(line):
+            leader.acknowledgements.check_followers()
+
+    receipt_id = None
+    if route.has_receipt and (request_id := request.headers.get(REQUEST_ID_HEADER)):
+        receipt_id = compute_receipt_id(submitter.name, ascii(request_id), route.method, route.path)
+        if repository.has_receipt(receipt_id):
+            repository.repeat_decision()
+    write = ClientRequest(check_write, receipt_id)
+    try:
+        with attribute_writes(write):
+            response = await route.handler(request, leader)
+            if write.is_pending:  # the response may describe data, although nothing was written
+                check_submitter()
+    except (ApiError, ConflictError) as error:
+        is_answer = not isinstance(error, ApiError) or error.code in _STATE_ERROR_CODES
+        if receipt_id and is_answer:
+            await repository.save_receipt(receipt_id)
+        raise
+    if receipt_id:
+        await repository.save_receipt(receipt_id)
+    return response
 
 
 async def _confirm_leadership(leader: Leader) -> None:

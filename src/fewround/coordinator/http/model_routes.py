@@ -70,7 +70,7 @@ def create_model_routes() -> list[Route]:
         ),
         Route(
             "GET",
-            "/v1/models/{name}/results/{delivery:[^/]+}",
+            "/v1/models/{name}/results/{delivery}",
             _get_document,
             "Get a published or held result",
             FitResult,
@@ -90,6 +90,7 @@ def create_model_routes() -> list[Route]:
             RunStatus,
             body=RunRequest,
             role="commit",
+            deduplication="request_id",
         ),
         Route("GET", "/v1/runs/{run_id}", _get_run, "Get a run", RunStatus, query=("wait",)),
     ]

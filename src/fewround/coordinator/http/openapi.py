@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from fewround import __version__
+from fewround.addresses import REQUEST_ID_HEADER
 from fewround.coordinator.errors import STATUS_CODES
 from fewround.coordinator.http.route_table import Query, Route
 from fewround.protocol.api import DEFAULT_JOB_KIND
@@ -69,6 +70,8 @@ def _describe_operation(
                 for name in re.findall(r"\{(\w+)\}", route.pattern)
             ),
             *({"name": name, "in": "query", "schema": parameters[name]} for name in route.query),
+            *[{"name": REQUEST_ID_HEADER, "in": "header", "schema": {"type": "string"}}]
+            * route.has_receipt,
         ],
         "responses": responses | {"default": {"$ref": "#/components/responses/Error"}},
         "security": [{"token": [route.required_role]}] if route.required_role else [],

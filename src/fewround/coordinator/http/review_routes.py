@@ -88,7 +88,7 @@ def create_review_routes() -> list[Route]:
         ),
         Route(
             "GET",
-            "/v1/models/{name}/results/{delivery:[^/]+}/report",
+            "/v1/models/{name}/results/{delivery}/report",
             _get_model_report,
             "Get the page of a model's published or held result",
             "text/html",

@@ -16,6 +16,11 @@ from fewround.protocol.dashboard import CoefficientOrder
 from fewround.protocol.results import ManifestForm
 
 READ_METHODS = ("GET", "HEAD")
+# What keeps a second copy of a request from having a second effect:
+# "receipt": the store saves the header `Request-Id` with the effect.
+# "request_id": the handler recognizes that field of the body.
+# "immutable_target": the path names content, or a job, whose id and final state never return.
+Deduplication = Literal["receipt", "request_id", "immutable_target"]
 SubjectKind = Literal["dataset", "model", "job", "run"]
 _JobIds = Annotated[tuple[str, ...], Meta(description="Ids of jobs")]
 _SUBJECT_PATTERNS: dict[SubjectKind, str] = {
@@ -79,6 +84,7 @@ class Route:
     access: Access | None = Access.CURRENT
     # The handler omits the datasets that the token may not access, or its response has none.
     filters_datasets: bool = False
+    deduplication: Deduplication = "receipt"  # only of a route that `may_write`
 
     @property
     def pattern(self) -> str:
@@ -90,6 +96,19 @@ class Route:
         if self.role == "default":
             return "read" if self.method in READ_METHODS else "administer"
         return self.role
+
+    @property
+    def may_write(self) -> bool:
+        return self.method not in READ_METHODS and self.required_role != "read"
+
+    @property
+    def has_receipt(self) -> bool:
+        return self.may_write and self.deduplication == "receipt"
+
+    @property
+    def router_path(self) -> str:
+        """The path for aiohttp, whose default pattern of a parameter matches no brace."""
+        return re.sub(r"\{(\w+)\}", r"{\1:[^/]+}", self.path)
 
     @property
     def subjects(self) -> dict[str, SubjectKind]:

@@ -51,6 +51,7 @@ def create_client_routes() -> list[Route]:
             body=AnySubmission,
             max_body_bytes=MAXIMUM_FIT_REQUEST_BYTES,
             role="submit",
+            deduplication="request_id",
         ),
         Route(
             "GET",
@@ -80,8 +81,16 @@ def create_client_routes() -> list[Route]:
             "Cancel a job",
             JobStatus,
             role="submit",
+            deduplication="immutable_target",
         ),
-        Route("DELETE", "/v1/jobs/{job_id}", _delete_job, "Delete a finished job", EmptyResponse),
+        Route(
+            "DELETE",
+            "/v1/jobs/{job_id}",
+            _delete_job,
+            "Delete a finished job",
+            EmptyResponse,
+            deduplication="immutable_target",
+        ),
         Route(
             "POST",
             "/v1/datasets",
@@ -115,6 +124,7 @@ def create_client_routes() -> list[Route]:
             CommitOutcome,
             body=CommitRequest,
             role="commit",
+            deduplication="request_id",
         ),
         Route(
             "PUT",
@@ -125,6 +135,7 @@ def create_client_routes() -> list[Route]:
             body="application/octet-stream",
             role="commit",
             filters_datasets=True,
+            deduplication="immutable_target",
         ),
         Route(
             "GET",

@@ -32,6 +32,8 @@ from fewround.coordinator.errors import ApiError
 from fewround.coordinator.history.block_states import BlockStates
 from fewround.coordinator.inventories.members import MemberRecorder
 from fewround.coordinator.jobs.service import JobService
+from fewround.coordinator.leadership.acknowledgements import Acknowledgements
+from fewround.coordinator.leadership.quorums import list_committed_members
 from fewround.coordinator.leadership.standby import DatasetCaches
 from fewround.coordinator.runs.service import RunService
 from fewround.coordinator.shared.service import SharedDatasets
@@ -55,6 +57,7 @@ from fewround.protocol.messages import (
     OwnRanges,
     Registration,
     RegistrationRequest,
+    RevisionReply,
     Scan,
     ScanReply,
     ShareReport,
@@ -102,7 +105,6 @@ class Leader:
         revision_file: RevisionFile,
         caches: DatasetCaches,
         live_terms: Mapping[str, StoreRevision] | None = None,
-        has_standbys: bool = False,
     ) -> None:
         self.repository = repository
         plans = caches.take_plans(repository)
@@ -151,13 +153,15 @@ class Leader:
         self._revision_file = revision_file
         self.listening_since = listening_since
         self._admitted: dict[str, WorkerConnection] = {}
-        self._newer_node: str | None = None  # a node that has seen a later state of the store
-        self._has_later_revision = False  # either the store is old or this leadership has ended
+        self.acknowledgements = Acknowledgements(
+            repository, self._list_followers, self._send_message
+        )
+        self._newer_node = repository.newer_node  # a node that has seen a later state of the store
+        self._has_later_revision = bool(self._newer_node)  # or else this leadership has ended
         self._access = Access.NONE
         self._live_terms = live_terms or {}
-        self._has_standbys = has_standbys
         self._is_failover = False  # one of `live_terms` has served, and this store continues it
-        self._recent_followers: set[str] = set()  # the workers that reported `has_recent_leader`
+        self._reporting_workers: set[str] = set()  # those that have saved any revision
         self._slow_workers: set[str] = set()  # as last logged
         self._is_ended = False
         self._leader_state: LeaderState | None = None
@@ -166,9 +170,12 @@ class Leader:
     async def run(self) -> None:
         """Serve until the store fails or the task is cancelled."""
         async with self._tasks:
+            if self._newer_node:
+                logger.error("store_behind", newer_node=self._newer_node)
             self._check_revision(self._revision_file.latest, f"coordinator {self._name}")
             for connection in self._connections.values():
                 connection.send_message(RegistrationRequest())
+            self._create_task(self.acknowledgements.maintain_quorum(lambda: self.is_serving))
             try:
                 await self._run_clock()
             except asyncio.CancelledError:
@@ -193,16 +200,22 @@ class Leader:
                 f"The store is older than the state that {self._newer_node} has seen, so it "
                 "may lack jobs and commits. Start the coordinator on the current store, or stop "
                 "it and run `fewround store restore`. If that node came from another cluster, "
-                f"delete {REVISION_FILE_NAME} in its state directory, and restart it and the "
-                "leader.",
+                f"delete {REVISION_FILE_NAME} in its state directory, restart it, and restore "
+                "with `--accept-current`.",
             )
         if self._has_later_revision:
             raise ApiError("not_leader", "a node has seen a later state of the store")
         if self._access < access:
-            message = "waiting for a majority of the workers to confirm that the store is current"
+            message = "waiting for a quorum of the workers to confirm that the store is current"
             if self._access is Access.STATUS:
                 message += "; if no more will connect, run `fewround store confirm`"
             raise ApiError("starting", message)
+
+    async def accept_confirmation(self) -> None:
+        """Apply an operator's statement that the store is current, and the absent workers gone."""
+        await self.acknowledgements.reset_quorum()
+        self.check_serving(Access.STATUS)
+        self.confirm_store()
 
     def confirm_store(self) -> None:
         """Serve everything for the rest of this leadership, unless a node reports a later revision.
@@ -212,7 +225,6 @@ class Leader:
         if not self._is_confirmed:
             self._access = Access.CURRENT
             logger.info("serving", worker_count=len(self._admitted))
-            self._create_task(self.repository.save_newer_node(""))
             if self.workers.has_unsaved_zones:
                 self._create_task(self.workers.save_zones())
             self.jobs.resume_jobs()
@@ -237,6 +249,9 @@ class Leader:
                 self.shared.handle_message(connection.name, message)
         elif isinstance(message, OutputReply | DirectoryReply):
             self.jobs.outputs.record_reply(connection.name, message)
+        elif isinstance(message, RevisionReply):
+            if is_admitted:
+                self.acknowledgements.record_reply(connection.name, message.revision)
         elif isinstance(message, AttachmentRequest):
             connection.send_message(AttachmentChunk.from_request(message))
         elif isinstance(message, LeaderStateRequest):
@@ -369,10 +384,12 @@ class Leader:
                 self._create_task(self.workers.save_zones())
             # Workers get revisions only from a leader that serves.
             seen = registration.store_revision
-            if seen and (followed := self._live_terms.get(seen.term_id)):
-                self._is_failover |= self.repository.has_revision(followed)
-            elif seen and registration.has_recent_leader and self.repository.has_revision(seen):
-                self._recent_followers.add(connection.name)
+            if seen:
+                self._reporting_workers.add(connection.name)
+            if seen and seen.term_id in self._live_terms:
+                followed = self._live_terms.values()
+                self._is_failover |= all(map(self.repository.has_revision, followed))
+            self.acknowledgements.record_connection(connection.name)
             self._outdated_workers.add(connection.name)
             self.shared.add_worker(connection.name, registration)
             if self.is_serving and registration.shared_datasets:  # before its first scan
@@ -403,12 +420,12 @@ class Leader:
     async def _record_later_revision(self, node: str) -> None:
         """Stop serving, or end this leadership if the revision is a later leader's."""
         await self.repository.confirm_leadership()
-        if not self._newer_node:
-            logger.error("store_behind", newer_node=node)
-            self._newer_node = node
         for job in self.jobs.active.values():
             job.task.cancel()
-        await self.repository.save_newer_node(self._newer_node)
+        await self.repository.save_newer_node(node)
+        if not self._newer_node:
+            self._newer_node = self.repository.newer_node
+            logger.error("store_behind", newer_node=self._newer_node)
 
     def _update_access(self) -> None:
         if self._has_later_revision or not self._has_messages_from_running_workers():
@@ -419,18 +436,18 @@ class Leader:
             self.confirm_store()
 
     def _has_quorum(self) -> bool:
-        """Return whether most of the members that had files at a commit are admitted.
+        """Return whether enough of the members that had files at a commit have reported.
 
-        With standbys, exactly half suffice if one of them has just followed a leader of this store:
-        a rolling restart can elect a process before it has any `live_terms`.
+        They must be most of them, and include one that has saved each confirmed write. A worker
+        that has lost its state directory does not count for that.
         """
-        holders: set[str] = set()
-        for dataset in self.repository.datasets.values():
-            holders |= set(dataset.members).intersection(dataset.committed_members or ())
-        admitted = holders & self._admitted.keys()
-        if self._has_standbys and admitted & self._recent_followers:
-            return 2 * len(admitted) >= len(holders)
-        return not holders or 2 * len(admitted) > len(holders)
+        holders = list_committed_members(self.repository.datasets.values())
+        has_majority = not holders or 2 * len(holders & self._admitted.keys()) > len(holders)
+        return has_majority and self.acknowledgements.can_confirm_store(self._reporting_workers)
+
+    def _list_followers(self) -> set[str]:
+        get_liveness = self.driver.core.registry.get_liveness
+        return {name for name in self._admitted if get_liveness(name) is not Liveness.SILENT}
 
     def _has_messages_from_running_workers(self) -> bool:
         members = self.list_members()

@@ -1,6 +1,7 @@
 """The leaderships that this process has seen alive, which tell a failover from a cold start."""
 
 import asyncio
+import time
 from contextlib import suppress
 from typing import NoReturn
 
@@ -11,15 +12,27 @@ from fewround.store.interface import Store, StoreError
 _POLL_SECONDS = 0.25
 # An old image of etcd has its last leader's lease, which expires in less than this many polls.
 _LIVE_POLL_COUNT = 24
+_MAXIMUM_GAP_SECONDS = 15.0  # an election in etcd takes far less
 
 
 async def observe_terms(store: Store, live_terms: dict[str, StoreRevision]) -> NoReturn:
-    """While this process is a standby, keep each live leadership's last revision, by term id."""
-    first_head, poll_count = None, 0
+    """While this process is a standby, keep each live leadership's last revision, by term id.
+
+    After a gap in its reads it forgets them, because the store may have been replaced meanwhile.
+    """
+    first_head, poll_count, read_at = None, 0, time.monotonic()
     while True:
+        head = None
         with suppress(StoreError):
-            head, poll_count = await read_head(store), poll_count + 1
+            head = await read_head(store)
+        if time.monotonic() - read_at > _MAXIMUM_GAP_SECONDS:
+            live_terms.clear()
+            poll_count = 0
+        if head:
+            poll_count, read_at = poll_count + 1, time.monotonic()
             first_head = head if poll_count == 1 else first_head
-            if head and (head != first_head or poll_count > _LIVE_POLL_COUNT):
+            known = live_terms.get(head.term_id)
+            is_live = head != first_head or poll_count > _LIVE_POLL_COUNT
+            if is_live and (not known or known.revision < head.revision):  # an old image is lower
                 live_terms[head.term_id] = get_revision(head)
         await asyncio.sleep(_POLL_SECONDS)

@@ -193,27 +193,36 @@ class Coordinator:
 
     async def _prepare_datasets(self, leader: Leader) -> None:
         """Do what the first commit and job would, unless one of them has come first."""
-        repository, driver = leader.repository, leader.driver
+        repository = leader.repository
         for name in list(repository.datasets):
             while leader.jobs.active or not leader.is_serving:
                 await asyncio.sleep(_IDLE_POLL_SECONDS)
-            if not (snapshot_id := repository.datasets[name].latest_snapshot):
+            dataset = repository.datasets.get(name)  # None if it was deleted during a wait
+            if not (dataset and (snapshot_id := dataset.latest_snapshot)):
                 continue
-            if not driver.core.get_locations(name).inventories:
-                members = frozenset(repository.datasets[name].members)
-                await driver.scan_dataset(name, members)
-            leader.prepare_snapshot(name, snapshot_id)
-            await asyncio.sleep(_SUBMISSION_SECONDS)
-            while leader.jobs.active:  # the threads of `prepare_commit` would slow the jobs
-                await asyncio.sleep(_IDLE_POLL_SECONDS)
-            inventories = dict(driver.core.get_locations(name).inventories)
-            async with leader.commit_locks[name]:
-                dataset = repository.datasets[name]
-                task = await self._caches.prepare_commit(repository, dataset, inventories, driver)
-            await asyncio.wait([task])
-            await leader.jobs.lineage.list_holds(name, snapshot_id)
+            try:
+                await self._prepare_dataset(leader, name, snapshot_id)
+            except KeyError:
+                if (dataset := repository.datasets.get(name)) and snapshot_id in dataset.snapshots:
+                    raise
         names = [name for name, dataset in repository.datasets.items() if dataset.latest_snapshot]
         await asyncio.gather(*map(leader.jobs.prepare_assignment_log, names))
+
+    async def _prepare_dataset(self, leader: Leader, name: str, snapshot_id: str) -> None:
+        """Raise `KeyError` if the dataset is deleted meanwhile."""
+        repository, driver = leader.repository, leader.driver
+        if not driver.core.get_locations(name).inventories:
+            await driver.scan_dataset(name, frozenset(repository.datasets[name].members))
+        leader.prepare_snapshot(name, snapshot_id)
+        await asyncio.sleep(_SUBMISSION_SECONDS)
+        while leader.jobs.active:  # the threads of `prepare_commit` would slow the jobs
+            await asyncio.sleep(_IDLE_POLL_SECONDS)
+        inventories = dict(driver.core.get_locations(name).inventories)
+        async with leader.commit_locks[name]:
+            dataset = repository.datasets[name]
+            task = await self._caches.prepare_commit(repository, dataset, inventories, driver)
+        await asyncio.wait([task])
+        await leader.jobs.lineage.list_holds(name, snapshot_id)
 
     async def _run_leadership(self, repository: Repository) -> None:
         name = self.configuration.name
@@ -225,7 +234,6 @@ class Coordinator:
             self._revision_file,
             self._caches,
             self._live_terms,
-            has_standbys=bool(self.configuration.etcd_endpoints),
         )
         logger.info("leadership_started", epoch=repository.epoch)
         try:

@@ -1,0 +1,71 @@
+"""Writers and confirmers intersect, whatever the order in which workers leave and return."""
+
+import asyncio
+import itertools
+import random
+from unittest.mock import AsyncMock
+
+import pytest
+
+from fewround.coordinator.leadership import live_terms, quorums
+from fewround.store.records import Head
+from tests.support.stores import run_in_event_loop
+
+
+def list_subsets(workers):
+    sizes = range(len(workers) + 1)
+    return [set(items) for size in sizes for items in itertools.combinations(workers, size)]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_no_set_of_workers_confirms_an_image_that_lacks_a_confirmed_write(seed):
+    generator = random.Random(seed)
+    workers = list("abcdef"[: generator.randint(1, 6)])
+    holders = quorums.Holders(frozenset(workers), generator.randint(1, 3))
+    images, seen, confirmed = [(quorums.create_quorum(*holders),)], dict.fromkeys(workers, 0), 0
+    for _ in range(60):
+        followers, saved = {x for x in workers if generator.random() < 0.7}, images[-1]
+        savers = {x for x in followers if generator.random() < 0.9}
+        if len(saved) == 2 and generator.random() < 0.8:
+            seen |= dict.fromkeys(savers, len(images) - 1)
+            if quorums.can_confirm_write(saved, savers):
+                images.append(saved[1:])
+        elif len(saved) == 1 and generator.random() < 0.5:
+            if generator.random() < 0.3:  # workers are retired and added
+                members = generator.sample(workers, generator.randint(1, len(workers)))
+                holders = holders._replace(workers=frozenset(members))
+            images.append((saved[0], quorums.plan_quorum(saved[0], holders, followers)))
+        else:
+            images.append(saved)
+            seen |= dict.fromkeys(savers, len(images) - 1)
+            confirmed = len(images) - 1 if quorums.can_confirm_write(saved, savers) else confirmed
+        for revision, image in enumerate(images[:confirmed]):
+            outdated = {worker for worker in workers if seen[worker] <= revision}
+            assert not quorums.can_confirm_store(image, outdated)
+
+
+@pytest.mark.parametrize(("worker_count", "replica_count"), [(2, 2), (3, 2), (3, 3), (6, 3)])
+def test_any_workers_that_could_have_all_rows_confirm_a_write(worker_count, replica_count):
+    quorum = quorums.create_quorum(set(range(worker_count)), replica_count)
+    for workers in list_subsets(range(worker_count)):
+        if len(workers) * replica_count >= worker_count:
+            assert quorums.can_confirm_write([quorum], workers)
+
+
+def test_quorum_follows_workers_that_leave_one_at_a_time():
+    holders = quorums.Holders(frozenset(range(800)), 2)
+    quorum = quorums.create_quorum(*holders)
+    for count in range(800, 0, -1):
+        quorum = quorums.plan_quorum(quorum, holders, set(range(count)))
+        assert quorums.can_confirm_write([quorum], set(range(count)))
+    assert quorums.plan_quorum(quorum, holders, holders.workers).write_count == 400
+
+
+@run_in_event_loop
+async def test_old_image_does_not_lower_the_revision_that_a_standby_has_followed(monkeypatch):
+    heads = [Head(store_id="s", created_at=0, term_id="t", revision=x) for x in (3, 9, 5)]
+    read_head = AsyncMock(side_effect=[*heads, asyncio.CancelledError])
+    monkeypatch.setattr(live_terms, "read_head", read_head)
+    with pytest.raises(asyncio.CancelledError):
+        await live_terms.observe_terms(None, terms := {})
+    assert terms["t"].revision == 9
