@@ -1,15 +1,20 @@
 """A node's standard error. A full disk, or a closed or stalled pipe, must not stop the node."""
 
+import errno
 import io
 import json
+import os
 import queue
 import select
 import threading
+import time
 from contextlib import suppress
 from typing import Any
 
 _WRITE_TIMEOUT_SECONDS = 1.0
 _MAXIMUM_QUEUED_WRITE_COUNT = 10_000
+_RETRY_SECONDS = 0.25
+_TRANSIENT_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EAGAIN)
 
 
 class LogFile(io.FileIO):
@@ -61,14 +66,24 @@ class ThreadedLogFile(LogFile):
     def _write_queue(self) -> None:
         while True:
             content, is_written = self._queue.get()
-            super().write(content)
+            self._write_content(content)
             if self._queue.empty():
                 self._report_dropped_lines()
                 self._is_stalled = False
             is_written.set()
 
+    def _write_content(self, content: bytes) -> None:
+        """Wait for a full disk, while the later lines stay in the queue."""
+        while content:
+            try:
+                content = content[os.write(self.fileno(), content) :]
+            except OSError as error:
+                if error.errno not in _TRANSIENT_ERRORS:
+                    return
+                time.sleep(_RETRY_SECONDS)
+
     def _report_dropped_lines(self) -> None:
         line_count, self._dropped_count = self._dropped_count, 0
         if line_count:
             fields = {"node": self._node_name, "event": "log_lines_dropped", "level": "error"}
-            super().write(f"{json.dumps(fields | {'line_count': line_count})}\n".encode())
+            self._write_content(f"{json.dumps(fields | {'line_count': line_count})}\n".encode())

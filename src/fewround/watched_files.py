@@ -1,6 +1,7 @@
 """A configuration file whose tokens a running node reads again when it changes."""
 
 import asyncio
+import errno
 from collections.abc import Callable
 from pathlib import Path
 from typing import Generic, NamedTuple, TypeVar
@@ -8,6 +9,7 @@ from typing import Generic, NamedTuple, TypeVar
 import structlog
 
 _POLL_SECONDS = 0.5
+_RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 logger = structlog.get_logger()
 
@@ -24,17 +26,19 @@ async def watch_token_file(
     file: TokenFile[_Configuration] | None,
     apply_configuration: Callable[[_Configuration], None],
     record_validity: Callable[[bool], None] = lambda _: None,
+    retain_tokens: Callable[[str], None] = lambda _: None,
 ) -> None:
     """Apply each content of `file` that lasts for one poll, so that a partial copy is skipped.
 
-    The earlier tokens stay while the file is invalid or unreadable.
+    `retain_tokens` gets the text of an invalid file, which is empty if the file is unreadable.
     """
     record_validity(True)
     handled: bytes | str | None = None
     previous = handled
     while file:
         await asyncio.sleep(_POLL_SECONDS)
-        content = await asyncio.to_thread(_read_content, file.path)
+        if (content := await asyncio.to_thread(_read_content, file.path)) is None:
+            continue
         if content == previous and content != handled:
             configuration, problem = None, ""
             try:
@@ -46,14 +50,16 @@ async def watch_token_file(
                 record_validity(configuration is not None)
                 if configuration is None:
                     logger.error("token_file_invalid", path=str(file.path), error=problem)
+                    text = content.decode(errors="replace") if isinstance(content, bytes) else ""
+                    retain_tokens(text)
                 else:
                     apply_configuration(configuration)
         previous = content
 
 
-def _read_content(path: Path) -> bytes | str:
-    """Return the file's bytes, or the reason why it is unreadable."""
+def _read_content(path: Path) -> bytes | str | None:
+    """Return the file's bytes, why it is unreadable, or None if this process lacks a resource."""
     try:
         return path.read_bytes()
     except OSError as error:
-        return str(error)
+        return None if error.errno in _RESOURCE_ERRORS else str(error)

@@ -113,7 +113,12 @@ async def _serve_requests(
     runner = await start_runner(application, cancels_handlers=True)
     collection = asyncio.create_task(collect_garbage_while_idle(coordinator.is_idle))
     reloading = asyncio.create_task(
-        watch_token_file(token_file, coordinator.replace_tokens, metrics.IS_TOKEN_FILE_VALID.set)
+        watch_token_file(
+            token_file,
+            coordinator.replace_tokens,
+            metrics.IS_TOKEN_FILE_VALID.set,
+            coordinator.retain_tokens,
+        )
     )
     try:
         async with open_listener(coordinator, partial(_check_worker, coordinator), runner):

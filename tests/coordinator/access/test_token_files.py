@@ -41,7 +41,7 @@ def is_accepted(cluster, named):
     return read_error_code(cluster, "/v1/status", token=named.token) is None
 
 
-def test_issue_and_revocation_need_no_restart_and_an_invalid_file_changes_nothing(cluster):
+def test_issue_and_revocation_need_no_restart_and_an_invalid_file_keeps_its_tokens(cluster):
     epoch, path = cluster.client.get_status()["epoch"], get_token_path(cluster)
     alice = create_client(cluster, "alice")
     cluster.pause("w0")
@@ -58,8 +58,8 @@ def test_issue_and_revocation_need_no_restart_and_an_invalid_file_changes_nothin
     assert list_audit_lines(cluster, "tokens_reloaded", changed_names=["alice", "bob"])
 
     text = path.read_text()
-    for invalid in (text.replace('"read"', '"secret-c"'), text[: text.index("secret-b")], None):
-        path.write_text(invalid) if invalid else path.unlink()
+    for invalid in (text.replace('"read"', '"secret-c"'), f"{text}\n["):
+        path.write_text(invalid)
         wait_until(lambda: b"token_file_valid 0.0" in send_request(cluster, "/metrics")[1])
         assert is_accepted(cluster, BOB)
         path.write_text(text)
@@ -67,6 +67,17 @@ def test_issue_and_revocation_need_no_restart_and_an_invalid_file_changes_nothin
     read_error_code(cluster, f"/v1/jobs/{BOB.token}/cancel", method="POST")
     assert "token_file_invalid" in read_log_text(cluster) and "secret" not in read_log_text(cluster)
     assert cluster.client.get_status()["epoch"] == epoch
+
+
+def test_invalid_file_does_not_keep_a_removed_token(cluster):
+    path, text = get_token_path(cluster), get_token_path(cluster).read_text()
+    removed = text.replace("secret-a", "secret-c")
+    for invalid in (f"retention_day = 30\n{removed}", f'{removed}\n[ # was "secret-a"', None):
+        path.write_text(invalid) if invalid else path.unlink()
+        wait_until(lambda: not is_accepted(cluster, ALICE))
+        assert read_error_code(cluster, "/v1/status") == (None if invalid else "unauthorized")
+        path.write_text(text)
+        wait_until(lambda: is_accepted(cluster, ALICE))
 
 
 def test_a_client_takes_the_renewed_token_from_its_file(cluster):

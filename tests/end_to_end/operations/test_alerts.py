@@ -338,7 +338,7 @@ def test_a_rejected_worker_and_an_invalid_token_file(tmp_path):
         healthy = scrape_coordinator()
         send_request(cluster, f"{CONNECT_PATH}?name=w9", token="wrong")
         rejected = scrape_coordinator()
-        get_token_path(cluster).write_text("client_tokens = [")
+        get_token_path(cluster).write_text(get_token_path(cluster).read_text() + "\n[")
         wait_until(lambda: b"token_file_valid 0.0" in send_request(cluster, "/metrics")[1])
         invalid = scrape_coordinator() | {x: rejected[x] for x in rejected if "rejected" in x}
     alerts = ["WorkerRejected", "TokenFileInvalid"]

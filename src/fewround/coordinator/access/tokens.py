@@ -1,11 +1,18 @@
 """The submitter that a token identifies, with its role and its limits."""
 
 import hmac
+import re
+import tomllib
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
 
 from fewround.configuration import ROLES, CoordinatorConfiguration, Role
 from fewround.coordinator.errors import ApiError
+
+_STRING_OR_COMMENT = re.compile(r""""(?:[^"\\\n]|\\.)*"|'[^'\n]*'|#.*""")
 
 _Owner = TypeVar("_Owner")
 
@@ -49,6 +56,22 @@ UNNAMED_SUBMITTER = Submitter(None, "administer")
 def list_tokens(configuration: CoordinatorConfiguration) -> list[str]:
     named_tokens = [named.token for named in configuration.named_tokens]
     return [*configuration.client_tokens, *configuration.worker_tokens, *named_tokens]
+
+
+def select_listed_tokens(
+    configuration: CoordinatorConfiguration, text: str
+) -> CoordinatorConfiguration:
+    """Return `configuration` with only the tokens that the invalid TOML `text` has as strings."""
+    strings = set()
+    for literal in _STRING_OR_COMMENT.findall(text):
+        with suppress(tomllib.TOMLDecodeError):  # as for a comment
+            strings.add(tomllib.loads(f"token = {literal}")["token"])
+    return replace(
+        configuration,
+        client_tokens=[token for token in configuration.client_tokens if token in strings],
+        worker_tokens=[token for token in configuration.worker_tokens if token in strings],
+        named_tokens=[named for named in configuration.named_tokens if named.token in strings],
+    )
 
 
 def authenticate_client(authorization: bytes, configuration: CoordinatorConfiguration) -> Submitter:

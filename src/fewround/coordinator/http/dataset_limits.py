@@ -90,7 +90,9 @@ class DatasetLimit:
 
     def _check_model_settings(self, body: ModelCreation | ModelUpdate) -> None:
         name = body.name if isinstance(body, ModelCreation) else ""
-        if model := records.find_model(self._repository, name):
+        model = records.find_model(self._repository, name)
+        if model and not self._submitter.can_access(model.dataset):
+            self._submitter.check_role("administer", "Registering a model")  # as for an unused name
             self._check_unused("name", name, model.dataset)
         options = getattr(body, "model_options", None) or {}
         self._check_components(options.get("models"))

@@ -11,7 +11,12 @@ from msgspec.structs import replace
 
 from fewround.configuration import CoordinatorConfiguration
 from fewround.coordinator.access.audit import RejectionLog, audit_logger
-from fewround.coordinator.access.tokens import Submitter, authenticate_worker, list_tokens
+from fewround.coordinator.access.tokens import (
+    Submitter,
+    authenticate_worker,
+    list_tokens,
+    select_listed_tokens,
+)
 from fewround.coordinator.connections.connection import WorkerConnection
 from fewround.coordinator.connections.rejected_workers import RejectedWorkers
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
@@ -106,6 +111,12 @@ class Coordinator:
         }
         jobs = [job for job in status.jobs if submitter.can_access(job.dataset)]
         datasets = list(filter(submitter.can_access, status.datasets))
+        if submitter.datasets is not None:
+            own = {x for name in datasets for x in leader.repository.datasets[name].members}
+            hidden = leader.list_members() - own
+            workers = [worker for worker in status.workers if worker.name not in hidden]
+            rejected = [worker for worker in status.rejected_workers if worker.name in own]
+            status = replace(status, workers=workers, rejected_workers=rejected)
         return replace(status, jobs=jobs, datasets=datasets, **counts)
 
     def replace_tokens(self, configuration: CoordinatorConfiguration) -> None:
@@ -119,6 +130,10 @@ class Coordinator:
         audit_logger.info("tokens_reloaded", submitter=None, changed_names=names)
         for connection in list(self._connections.values()):
             self._drop_revoked_connection(connection)
+
+    def retain_tokens(self, text: str) -> None:
+        """Revoke the tokens that `text`, the content of an invalid file, no longer has."""
+        self.replace_tokens(select_listed_tokens(self.configuration, text))
 
     def check_worker_name(self, name: str, instance_id: str) -> None:
         """Reject a second live process with a connected worker's name."""
