@@ -32,6 +32,19 @@ to replace or remove its directory. So the record needs no list of files: a new 
 | The same request again | With its idempotency key, it gets the first job. Otherwise the name is taken, and it is refused before it scores |
 | A restored store that lacks the record | Each worker refuses to replace another job's directory. A removal names the jobs whose directories it may delete |
 
+## Replacing an output
+
+Release 0.6.0 deleted the earlier directory in step 4. A job that ended between the first rename and its saved result then removed both outputs.
+
+Step 4 now renames a complete output to `.replaced/NAME/JOB`, and the record keeps the earlier record. After a complete job, a fifth step deletes those directories. After
+any other end, the removal renames them back, and the earlier record returns once every worker has done so. A second job waits while the first has published and
+has no final status, because it could not know which of the two outputs to keep.
+
+The other option was to make the job impossible to cancel or refuse after step 3, and always to go forward. That needs no second directory. But the comparison of rows and the result's
+write come after step 4 and can still refuse the job, and a worker that never returns would delay it for ever. It was not built.
+
+A worker may be drained between its task and step 4, when no directory shows its rows yet. So a job scores again, once, if a worker with files is draining.
+
 ## Options that lost
 
 | Option | Why |

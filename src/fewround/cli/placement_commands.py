@@ -98,7 +98,13 @@ def _format_last_copies(status: Document) -> str:
                 f"No dataset is named {dataset}. Copy that directory to a worker that stays, or "
                 "move it out of the data directory."
             )
-        elif paths:
+            continue
+        if not all(block["workers"] for block in found["blocks"]):
+            lines.append(
+                "No answering worker has some of them. Start or mount their holders. If they were "
+                f"deleted, `fewround dataset vacuum {dataset}` can expire their earlier snapshots."
+            )
+        if any(block["workers"] for block in found["blocks"]):
             commands.append(f"`fewround dataset repair {dataset} --plan`")
     title = (
         "It has the only copy of some rows of these outputs. Score them again with --overwrite, "

@@ -8,6 +8,7 @@ from fewround.placement.holders import is_temporary, list_segment_holders
 from fewround.placement.needed_copies import NeededCopies
 from fewround.placement.table_logs import LOG_PATH, list_log_holders, list_needed_logs
 from fewround.protocol.commit import BlockLocation
+from fewround.protocol.datasets import FileEntry
 from fewround.protocol.file_table import find_file
 from fewround.protocol.placement import LastCopies
 from fewround.protocol.truncation import truncate_locations
@@ -23,9 +24,11 @@ def may_hide_files(changes: DiskChanges, worker: str) -> bool:
         return True
     if not all(problem.is_content_invalid for problem in replicas.inventories[worker].problems):
         return True
-    if not replicas.files[worker] or replicas.inventories[worker].empty_directories:
+    if not replicas.files[worker]:
         return worker in replicas.dataset.list_holders()
-    return False
+    degraded = changes.iterate_committed("degraded")
+    has_mount_points = bool(replicas.inventories[worker].empty_directories)
+    return has_mount_points and any(worker in block.holders for _, block in degraded)
 
 
 def find_last_copies(
@@ -34,12 +37,14 @@ def find_last_copies(
     leaving_workers: Set[str],
     needed_ids: Container[str],
     earlier_blocks: Iterable[tuple[str, HeldBlock]] = (),
+    last_files: Iterable[FileEntry] = (),
 ) -> LastCopies:
     """Return the needed files that `worker` may have, and no answering worker that stays has.
 
     The files of a silent worker are unknown, so it may have any block of an unexpired snapshot.
     An unmounted disk looks empty, so another worker may have those that it had at a commit.
     `earlier_blocks` are those that the latest snapshot lacks, if `may_hide_files` is true.
+    `last_files` are those of the worker's last scan, if it is silent.
     """
     replicas, leaving = changes.replicas, {worker, *leaving_workers}
     needed, is_silent = NeededCopies(changes, needed_ids), worker not in replicas.workers
@@ -63,6 +68,10 @@ def find_last_copies(
         if is_silent or is_plan_target or worker in block.holders:
             keys_to_check.discard(key)
             check_block(key, block, is_unknown=True)
+    for key, file in {
+        get_file_identity(x): x for x in filter(needed.is_uncommitted, last_files)
+    }.items():
+        check_block(key, HeldBlock(file.block_id, file.path, file.row_count, ()), is_unknown=True)
     for key in keys_to_check:
         check_block(key, changes.blocks.get(key) or replicas.blocks[key], key in unknown)
     for log in list_needed_logs(replicas, worker):

@@ -176,6 +176,27 @@ def test_unfinished_overwrite_restores_the_earlier_output(cluster, fit, ending):
     wait_for_cleanup(cluster, ".replaced/*")
 
 
+def test_job_that_waits_for_another_of_its_name_is_delayed(cluster, fit):
+    first = start_publication(cluster, fit, "queued", cluster.kill)
+    second = submit_scoring(cluster, fit, "queued", overwrite=True, where="policy < 9")
+    wait_until(lambda: cluster.client.get_job(second)["status"] == "delayed")
+    cluster.recover()
+    assert wait_for_result(cluster, first)["status"] in ("complete", "refused")
+    check_output(cluster, wait_for_result(cluster, second), fit, TABLE[:9])
+
+
+def test_rows_are_scored_again_if_their_worker_is_drained_before_it_publishes(cluster, fit):
+    try:
+        with block_preparation(cluster, "drained", "w1"):
+            job_id = submit_scoring(cluster, fit, "drained")
+            wait_until(lambda: has_prepared(cluster, "w0", job_id))
+            cluster.client.drain_worker("w0")
+        check_output(cluster, result := wait_for_result(cluster, job_id), fit, TABLE)
+        assert "w0" not in [entry["worker"] for entry in result["outputs"]]
+    finally:
+        cluster.client.undo_drain("w0")
+
+
 def test_full_disk_moves_the_rows_or_fails_the_job(cluster, fit):
     def limit_file_size(name):
         process = psutil.Process(cluster.get_node(name).read_pid())

@@ -54,11 +54,12 @@ class BlockStates:
         async with commit_locks[name]:
             dataset = get_dataset(self._repository, name)
             committed_ids = await self._repository.load_committed_ids(name)
+        own_ids = await self.load_needed_ids(dataset)
         needed_ids = await self.load_all_needed_ids(dataset)
 
         def get_state(block_id: str) -> BlockState:
-            if block_id not in committed_ids:
-                return "unknown"
+            if block_id not in committed_ids:  # those have the paths of blocks without rows
+                return "needed" if block_id in own_ids else "unknown"
             return "needed" if block_id in needed_ids else "expired"
 
         return await asyncio.to_thread(list, map(get_state, block_ids))

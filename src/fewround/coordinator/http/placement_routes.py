@@ -29,7 +29,6 @@ from fewround.protocol.placement import CopyPlan, DrainStatus, LastCopies
 from fewround.store.audit_lines import audit_write
 from fewround.store.changelog import NO_BLOCKS
 from fewround.store.records import DatasetRecord, HeldBlock
-from fewround.store.repository import Repository
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,12 +39,15 @@ class _Placement:
     leaving_workers: Set[str]  # the draining ones, and the retired ones that still answer
     needed_ids: Set[str]  # of the unexpired snapshots; empty if no worker has earlier blocks
 
-    async def find_last_copies(self, repository: Repository, worker: str) -> LastCopies:
+    async def find_last_copies(self, leader: Leader, worker: str) -> LastCopies:
+        replicas = self.changes.replicas
         earlier: Iterable[tuple[str, HeldBlock]] = ()
-        if may_hide_files(self.changes, worker):
-            blocks = await load_earlier_blocks(repository, self.changes.replicas.dataset)
+        if await asyncio.to_thread(may_hide_files, self.changes, worker):
+            blocks = await load_earlier_blocks(leader.repository, replicas.dataset)
             earlier = blocks.iterate_items()
-        arguments = self.changes, worker, self.leaving_workers, self.needed_ids, earlier
+        last = leader.driver.core.get_locations(replicas.dataset.name).inventories.get(worker)
+        files = last.files if last and worker not in replicas.workers else ()
+        arguments = self.changes, worker, self.leaving_workers, self.needed_ids, earlier, files
         return await asyncio.to_thread(find_last_copies, *arguments)
 
 
@@ -111,7 +113,7 @@ async def _drain_worker(request: web.Request, leader: Leader) -> web.Response:
             placement = await _scan_placement(leader, name)
         replicas = placement.changes.replicas
         if worker in replicas.dataset.list_holders() | replicas.workers:
-            last_copies[name] = await placement.find_last_copies(repository, worker)
+            last_copies[name] = await placement.find_last_copies(leader, worker)
     reply = (await leader.jobs.outputs.list_directories()).get(worker)
     undeclared = [x for x in (reply.datasets if reply else ()) if x not in repository.datasets]
     for name in undeclared:
@@ -130,7 +132,7 @@ async def _drain_worker(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _find_undeclared_copies(leader: Leader, name: str, worker: str) -> LastCopies:
-    dataset = DatasetRecord(name=name, worker_count=1, replica_count=1, worker_local_paths=True)
+    dataset = DatasetRecord(name=name, worker_count=1, replica_count=1, worker_local_paths=False)
     scanned = await leader.driver.scan_dataset(name)
     inventories = {key: inventory for key, inventory in scanned.items() if not inventory.is_share}
     replicas = await asyncio.to_thread(ReplicaIndex, dataset, inventories)
@@ -176,6 +178,8 @@ async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
         # The scan follows the wait for `commit_locks`, during which `worker` may return.
         placement = await _scan_placement(leader, name)
         replicas = placement.changes.replicas
+        if worker in list_output_holders(leader.repository):  # `--overwrite` may wait for it
+            await leader.repository.add_holders(name, {worker})
         if worker not in (members := leader.repository.datasets[name].list_holders()):
             message = f"Worker {worker!r} is not a member of dataset {name!r}."
             raise ApiError("not_found", message + suggest_match(worker, members))
@@ -183,7 +187,7 @@ async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
             message = f"Worker {worker!r} has returned since this request began."
             raise ApiError("conflict", f"{message} To retire it anyway, repeat the command.")
         if not query.allow_loss:
-            found = await placement.find_last_copies(leader.repository, worker)
+            found = await placement.find_last_copies(leader, worker)
             reply = (await leader.jobs.outputs.list_directories()).get(worker)
             held = list_held_outputs(leader.repository, worker, reply)
             _check_last_copies(found, [x.path for x in held if x.dataset == name], worker, replicas)

@@ -7,6 +7,7 @@ from fewround.coordinator.history.block_states import BlockStates
 from fewround.coordinator.inventories.replica_cache import ReplicaCache
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.outcome import locate_block
+from fewround.placement.needed_copies import iterate_earlier_keys
 from fewround.placement.restoration import list_missing_files
 from fewround.placement.zones import NO_ZONES, Zones
 from fewround.protocol.commit import BlockLocation, DatasetDescription, MissingFiles
@@ -41,7 +42,7 @@ async def find_missing_files(
     changes = await cache.compare_disks(repository, name, inventories)
     dataset = changes.replicas.dataset
     needed_ids: Container[str] = ()
-    if changes.get_keys("removed"):
+    if await asyncio.to_thread(any, iterate_earlier_keys(changes)):
         needed_ids = await (block_states or BlockStates(repository)).load_all_needed_ids(dataset)
     leaving = {*draining_workers, *dataset.retired_members}
     return await asyncio.to_thread(list_missing_files, worker, changes, needed_ids, leaving)
