@@ -15,7 +15,8 @@ describes the present product. Add each new entry to this index, and mark the en
 | [The table resolver](table-resolver.md) | Current |
 | [Shared storage, deletion vectors and column mapping](shared-storage.md) | Current |
 | [A recorded row identity](row-identity.md) | Current |
-| [Expiry, reverts and the deletion of a dataset](dataset-history.md) | Current |
+| [Needed copies, and where erased rows remain](needed-copies.md) | Current |
+| [Expiry, reverts and the deletion of a dataset](dataset-history.md) | Current, except that [Needed copies](needed-copies.md) replaces the rules for what may be deleted |
 | [Commits that visit only the changed files](block-tables.md) | Current, except that [Commits of explicit deliveries](explicit-commits.md) replaces the rules that read the tables, and [Blocks by integer index, and checkpoints](block-indices.md) their containers |
 | [A commit's hashes as exchanges of the core](commit-exchanges.md) | Current |
 | [The hash index as runs on disk](hash-index.md) | Current, except that [A recorded row identity](row-identity.md) replaces the statistical tests |
@@ -219,5 +220,6 @@ replaced by a statement of the user.
 | [Refits and their limits](bugs/refits) | Current, except where [Declared bounds, and the error of a young period](declared-bounds.md) replaces them |
 | [Estimation](bugs/estimation) | Current |
 | [Reports, tables and comparisons](bugs/reviews) | Current |
+| [Drains, vacuums, erasures and outputs](bugs/copies) | Current |
 | [The store](bugs/store) | Current |
 | [Lists of several finds](bugs/mixed) | See [the known issues of 0.5.0](known-issues-0.5.0.md) |

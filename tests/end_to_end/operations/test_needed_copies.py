@@ -78,7 +78,9 @@ def test_stopped_worker_has_the_uncommitted_files_of_its_last_scan(cluster, oper
 
 def test_files_that_the_producer_has_deleted_refuse_no_drain(cluster, operator):
     replace_months(operator, ["w1"], 1)
-    shutil.rmtree(operator.get_directory("w0") / "_retained")
+    for pattern in ("month=1/*", "_retained/*/month=1/*"):
+        for file in operator.get_directory("w0").glob(pattern):
+            file.unlink()
     cluster.client.alter_dataset(DATASET, replica_count=1)
     shutil.copytree(operator.get_directory("w0"), operator.get_directory("w2"))
     assert cluster.client.drain_worker("w0")["status"] == "drained"

@@ -23,7 +23,7 @@ from fewround.coordinator.http.routes import create_description_response, get_da
 from fewround.coordinator.jobs.output_records import list_held_outputs, list_output_holders
 from fewround.coordinator.leadership.leader import Leader
 from fewround.coordinator.models.records import list_dataset_prefixes
-from fewround.placement.erased_rows import Erasure, add_remaining_rows
+from fewround.placement.erased_rows import Erasure, add_remaining_rows, list_superseded_names
 from fewround.protocol.commit import CommitOutcome, DatasetDescription
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.history import (
@@ -173,13 +173,19 @@ async def _revert_delivery(request: web.Request, leader: Leader) -> web.Response
 
 async def _vacuum_dataset(request: web.Request, leader: Leader) -> web.Response:
     vacuum: VacuumRequest = await read_body(request, leader)
+    name, superseded = get_dataset_name(request, leader), set[str]()
+    if vacuum.erase and any(
+        x.added_ids for x in leader.repository.datasets[name].deliveries.values()
+    ):
+        inventories = await leader.driver.scan_dataset(name)
+        changes = await leader.replicas.compare_disks(leader.repository, name, inventories)
+        superseded = await asyncio.to_thread(list_superseded_names, changes)
     if vacuum.dry_run:
-        name = get_dataset_name(request, leader)
-        outcome, erasure = await vacuum_dataset(leader.repository, name, vacuum)
+        outcome, erasure = await vacuum_dataset(leader.repository, name, vacuum, superseded)
     else:
         fields = {key: getattr(vacuum, key) for key in ("keep", "expire_results", "erase")}
         async with _change_dataset(request, leader, "dataset_vacuumed", **fields) as name:
-            outcome, erasure = await vacuum_dataset(leader.repository, name, vacuum)
+            outcome, erasure = await vacuum_dataset(leader.repository, name, vacuum, superseded)
             if erasure and (distributor := leader.shared.get_distributor(name)):
                 distributor.release_files()
     if erasure:
@@ -192,7 +198,7 @@ async def _add_remaining_rows(
 ) -> VacuumOutcome:
     repository, name = leader.repository, outcome.dataset
     inventories, directories = await asyncio.gather(
-        leader.driver.scan_dataset(name), leader.jobs.outputs.list_directories()
+        leader.driver.scan_dataset(name), leader.jobs.outputs.list_directories(name)
     )
     changes = await leader.replicas.compare_disks(repository, name, inventories)
     catalog.get_dataset(repository, name)  # it may have been deleted during the scan

@@ -114,7 +114,7 @@ async def _drain_worker(request: web.Request, leader: Leader) -> web.Response:
         replicas = placement.changes.replicas
         if worker in replicas.dataset.list_holders() | replicas.workers:
             last_copies[name] = await placement.find_last_copies(leader, worker)
-    reply = (await leader.jobs.outputs.list_directories()).get(worker)
+    reply = (await leader.jobs.outputs.list_directories(worker=worker)).get(worker)
     undeclared = [x for x in (reply.datasets if reply else ()) if x not in repository.datasets]
     for name in undeclared:
         last_copies[name] = await _find_undeclared_copies(leader, name, worker)
@@ -188,7 +188,7 @@ async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
             raise ApiError("conflict", f"{message} To retire it anyway, repeat the command.")
         if not query.allow_loss:
             found = await placement.find_last_copies(leader, worker)
-            reply = (await leader.jobs.outputs.list_directories()).get(worker)
+            reply = (await leader.jobs.outputs.list_directories(worker=worker)).get(worker)
             held = list_held_outputs(leader.repository, worker, reply)
             _check_last_copies(found, [x.path for x in held if x.dataset == name], worker, replicas)
         fields = {"dataset": name, "worker": worker, "allow_loss": query.allow_loss}

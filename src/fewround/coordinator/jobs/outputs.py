@@ -63,9 +63,12 @@ class Outputs:
                 problem = f"Job {owner.job_id} has written the output {record.name!r}."
                 raise _refuse_name(record.name, problem, True)
 
-    async def list_directories(self, dataset: str | None = None) -> dict[str, DirectoryReply]:
-        """Return the reply of each worker that is not silent."""
-        workers = self._registry.list_workers(Liveness.READY, Liveness.LATE)
+    async def list_directories(
+        self, dataset: str | None = None, worker: str | None = None
+    ) -> dict[str, DirectoryReply]:
+        """Return the reply of each worker that is not silent, or only that of `worker`."""
+        responsive = self._registry.list_workers(Liveness.READY, Liveness.LATE)
+        workers = [name for name in responsive if worker in (None, name)]
 
         def is_waiting(replies: Mapping[str, DirectoryReply], seconds: float) -> bool:
             awaited = self._registry.list_workers(Liveness.READY, Liveness.LATE)
