@@ -53,12 +53,13 @@ fewround model create "$model" --replace --dataset "$dataset" --model "$model_fi
     --design-from "${DESIGN_FROM:-none}" >/dev/null
 fewround model import "$model" "$output_directory" --allow-other-model >/dev/null
 
-if ! has_option parent; then
+if has_option incremental && ! has_option '(expect-rows|parent|previous|previous-night)'; then
+    # An earlier call that failed must not be skipped. The option only refuses, and permits nothing.
     previous=$(find "$path" -maxdepth 1 -printf '%f\n' | sed -nE 's/^\.(.*)\.(attempts|commit|inputs)$/\1/p' |
         LC_ALL=C sort -Vu | { grep -B 1 -Fx -- "$night" || true; } | sed '$d')
-    has_option expect-rows || ! has_option incremental || options+=(${previous:+"--previous-night=$previous"})
-    options+=("--night=$night")
+    options+=(${previous:+"--previous-night=$previous"})
 fi
+options+=("--night=$night")
 [[ ${NEW_FIT:-} != 1 ]] || options+=(--new-fit)
 rm -f "$records.output"
 exit_code=0

@@ -234,6 +234,8 @@ class Backlog:
         }
         outcome = await self.run_commit(**options)
         if outcome.obstacles:  # a list needs `previous` beside the files of other nights
+            if not (options["files"] or options["remove"]):  # and an empty one needs a count
+                options["expect_rows"] = sum(file.row_count for file in after)
             outcome = await self.run_commit(**options, previous=f"night-{first_index - 1}")
         is_next = first_index == self.committed_index + 1
         context = self.name, first_index, last_index, outcome.obstacles

@@ -136,7 +136,7 @@ def test_truncated_lists_keep_their_totals_and_every_removal(dataset, monkeypatc
     [
         ({"files": {}}, "lists no path"),
         ({"incremental": True}, "requires `files`"),
-        ({"deliveries": [{"dataset": "claims"}], "remove": ["*"]}, "cannot be combined"),
+        ({"deliveries": [{"dataset": "claims"}], "name": "n"}, "cannot be combined"),
     ],
 )
 def test_contradictory_request_is_invalid(fields, message):

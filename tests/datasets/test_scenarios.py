@@ -6,6 +6,7 @@ The files in scenarios/ have one statement on each line, and `# TITLE` begins a 
     a: x y=2 | b: x              sets the workers' files; a worker that is left out is silent
     delivery mon +y=2 -y rows=2  defines a delivery; `NAME/I/N` is part I of N
     commit OPTIONS => RESULT     RESULT is the snapshot's files, `unchanged`, or `CODE: PATHS`
+    revert mon => RESULT         commits the revert of a delivery
     retire a                     also `member a`, for a member that a job's scan has found
 
 A file is `PATH[=VERSION][:ROWS]` with one row by default, or `PATH<FILE` if it has the bytes of
@@ -24,10 +25,12 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.coordinator.commits.transaction import commit_dataset
+from fewround.coordinator.history.reverts import create_revert
 from fewround.coordinator.inventories.replica_cache import ReplicaCache
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import FileProblem
 from fewround.protocol.deliveries import RETAINED_DIRECTORY, Addition, Delivery
+from fewround.protocol.history import RevertRequest
 from fewround.store.repository import Repository
 from fewround.store.sqlite import SqliteStore
 from tests.support.commits import STALLED, create_inventories
@@ -90,6 +93,11 @@ class Scenario:
             await self.create_dataset(*words)
         elif verb == "delivery":
             self.define_delivery(*words)
+        elif verb == "revert":
+            revert = await create_revert(
+                self.repository, "claims", RevertRequest(delivery=words[0])
+            )
+            await self.check_commit(revert, expected.split())
         elif verb == "retire":
             await self.repository.retire_worker("claims", *words)
         elif verb == "member":
@@ -126,6 +134,8 @@ class Scenario:
             additions=tuple(Addition(file.block_id, file.path) for file in added),
             removals=tuple(file.block_id for file in removed),
             remove_globs=tuple(fields.get("glob", "").split()),
+            optional_globs=tuple(fields.get("optional", "").split()),
+            replaced_globs=tuple(fields.get("replaced", "").split()),
             reinstate=tuple(fields.get("reinstate", "").split()),
             reverts=self.find_snapshot(fields.get("reverts")),
             **dict(zip(("part_index", "part_count"), map(int, part), strict=False)),

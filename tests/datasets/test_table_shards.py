@@ -74,7 +74,8 @@ def test_half_of_a_restatement_never_commits(shards):
 def test_table_without_an_answering_copy_keeps_its_blocks(shards):
     shards.write_month(3, name="a")
     assert shards.commit_files("ac") == {"unfinished_delivery"}
-    assert shards.commit_files("ac", expect_rows=3) == [1, 2, 3]
+    assert shards.commit_files("ac", expect_rows=3) == {"silent_members"}
+    assert shards.commit_files("ac", expect_rows=3, table_versions={"south": 1}) == [1, 2, 3]
     shards.open_table().delete("month = 1")
     assert shards.commit_files("ac", table_versions={"north": 3, "south": 1}) == [2, 3]
     shards.write_month(4, name="b")
@@ -131,7 +132,11 @@ def test_new_shard_needs_its_name_once(workers, is_template_shared, is_expired, 
         workers.expire_versions("b")
     assert workers.find_uncommitted("ab")
     assert workers.commit_files("ab", expect_rows=2) == CONFLICT
-    assert workers.commit_files("ab", tables=tables) == [1, 2]
+    if len(tables) == 1:  # the copy on `c` may have a later version
+        assert workers.commit_files("ab", tables=tables) == {"silent_members"}
+        assert workers.commit_files("abc", tables=tables) == [1, 2]
+    else:
+        assert workers.commit_files("ab", tables=tables) == [1, 2]
     workers.write_month(3, name="b")
     assert workers.commit_files("abc") == [1, 2, 3]
 
@@ -158,7 +163,8 @@ def test_plain_files_beside_a_table_need_one_row_count(workers):
     workers.update_month(1, 10)
     workers.copy_directory("a", "c")
     workers.remove_log("c")
-    assert workers.commit_files("abc") == [2, 3, 10]
+    assert workers.commit_files("abc") == AMBIGUOUS
+    assert workers.commit_files("abc", expect_rows=3) == [2, 3, 10]
 
 
 def test_only_a_row_count_excludes_an_unlogged_file_beside_plain_files(workers):
@@ -173,7 +179,7 @@ def test_only_a_row_count_excludes_an_unlogged_file_beside_plain_files(workers):
     workers.vacuum_table()
     workers.expire_versions()
     assert workers.commit_files("abc", expect_rows=2) == {"unexpected_row_count"}
-    assert workers.commit_files("abc") == [1, 2, 3]
+    assert workers.commit_files("abc") == AMBIGUOUS
 
 
 def test_list_adds_the_first_plain_file_beside_a_table(workers):
@@ -184,7 +190,7 @@ def test_list_adds_the_first_plain_file_beside_a_table(workers):
     assert workers.outcome.uncommitted == ["month=2/part-2.parquet"]
     assert workers.commit_files("ab", files=workers.list_hashes("b"), incremental=True) == [1, 2]
     workers.write_plain_month(3, name="b")
-    assert workers.commit_files("ab") == [1, 2, 3]
+    assert workers.commit_files("ab", expect_rows=3) == [1, 2, 3]
 
 
 def test_tables_may_share_a_worker_local_path(workers):

@@ -26,7 +26,7 @@ def commit_version_2(workers, first_names="ab"):
     workers.write_month(2)
     workers.copy_directory("a", "b")
     workers.update_month(2, 5)
-    assert workers.commit_files() == [1, 5]
+    assert workers.commit_files(table_versions={"": 2}) == [1, 5]
 
 
 @pytest.mark.parametrize("is_vacuumed", [False, True])
@@ -65,7 +65,9 @@ def test_lagging_replica_is_only_a_holder(workers, first_names, is_expired):
     assert workers.commit_files("b", table_versions={"": 2}) == [1, 5]
     workers.write_month(3)
     workers.copy_directory("a", "b")
-    assert workers.commit_files("b") == [1, 3, 5]
+    for options in ({}, {"expect_rows": 3}):  # `a` may have a later version
+        assert workers.commit_files("b", **options) == {"silent_members"}
+    assert workers.commit_files("b", table_versions={"": 3}) == [1, 3, 5]
 
 
 @pytest.mark.parametrize("part", ["log", "data", "truncated log", "no log", "nothing"])
@@ -89,7 +91,8 @@ def test_unfinished_copy_refuses_no_stated_commit(workers, part):
     assert workers.commit_files("b") == (MISSING if part == "log" else UNFINISHED)
     assert workers.commit_files("b", table_versions={"": 1}) & {*MISSING, "unreadable_files"}
     assert workers.commit_files("ab", table_versions={"": 1}) == [2]
-    assert workers.commit_files("ab") == (UNFINISHED if part == "truncated log" else [2])
+    expected = {"truncated log": UNFINISHED, "nothing": {"silent_members"}}.get(part, [2])
+    assert workers.commit_files("ab") == expected
 
 
 def test_files_of_a_version_may_be_on_different_copies(workers):
@@ -188,7 +191,7 @@ def test_diverged_copies_need_one_decision(workers, name, is_seen_late):
     workers.commit_files("ab")
     workers.write_month(2)
     workers.write_month(2, 20, name="b")  # a retried append
-    assert not is_seen_late or workers.commit_files() == [1, 2]
+    assert not is_seen_late or workers.commit_files(table_versions={"": 1}) == [1, 2]
     assert workers.commit_files("ab", expect_rows=2) == CONFLICT
     assert workers.find_uncommitted("ab")
     assert workers.commit_files("ab", tables={name: "b"}) == [1, 20]
@@ -464,7 +467,8 @@ def test_joined_log_removes_no_file_long_after_its_divergence(workers, is_stated
     }
     for month in range(3, 43):
         workers.write_month(month)
-    assert workers.commit_files("a") == [1, *range(3, 43)]
+    version = workers.open_table().version()
+    assert workers.commit_files("a", table_versions={"": version}) == [1, *range(3, 43)]
     workers.write_month(43)
     options = {"table_versions": {"": workers.open_table().version()}} if is_stated else {}
     workers.write_month(44)
@@ -473,4 +477,19 @@ def test_joined_log_removes_no_file_long_after_its_divergence(workers, is_stated
         path.write_bytes(content)
     assert workers.commit_files("b", **options) == CONFLICT
     workers.copy_directory("a", "b")
-    assert workers.commit_files("b", **options) == [1, *range(3, 45 - is_stated)]
+    names = "b" if is_stated else "ab"
+    assert workers.commit_files(names, **options) == [1, *range(3, 45 - is_stated)]
+
+
+@pytest.mark.parametrize("is_vacuum", [False, True])
+def test_only_a_vacuum_waits_for_a_silent_copy(workers, is_vacuum):
+    workers.write_month(1)
+    workers.update_month(1, 2)
+    workers.copy_directory("a", "b")
+    workers.commit_files("ab")
+    if is_vacuum:
+        workers.vacuum_table()
+    else:
+        workers.open_table().alter.set_table_properties({"delta.appendOnly": "false"})
+    result = workers.commit_files("a", table_versions={"": 2})
+    assert result == ({"silent_members"} if is_vacuum else [2])

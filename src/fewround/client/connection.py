@@ -62,6 +62,7 @@ class Connection:
         elif request.get("parent") is None and not request.get("deliveries"):
             # A delayed request must not undo a later commit.
             request["parent"] = self._fetch_latest_snapshot(dataset) or "none"
+            request["has_default_parent"] = True
         attempt_count = 0
         while True:
             for digest, segment in segments.items():

@@ -90,6 +90,11 @@ def compute_request_digest(request: CommitRequest, name: str) -> str:
 def find_repetition(dataset: DatasetRecord, name: str | None, digest: str) -> DeliveryRecord | None:
     """Return the committed delivery `name`, after checking that it has `digest`."""
     record = dataset.deliveries.get(name or "")
+    if not record and (name in dataset.tags or name in dataset.snapshots):
+        raise BacklogError(
+            "conflicting_delivery",
+            f"The name {name!r} is a tag or a snapshot's id of this dataset. Use a new name.",
+        )
     if record and record.digest != digest:
         raise BacklogError(
             "conflicting_delivery",
@@ -135,10 +140,13 @@ def check_parent(dataset: DatasetRecord, parents: Iterable[str | None]) -> None:
 def check_whole_parent(dataset: DatasetRecord, delivery: Delivery) -> None:
     """Raise unless `delivery`, which has a full list or a glob and no `parent`, is the next one."""
     # A revert or a resolver's delivery is in no producer's chain, unless `delivery` names it.
+    # A named one still shows that a delivery without `previous` is not the dataset's first.
     chained = (
         record
         for record in reversed(dataset.deliveries.values())
-        if record.name == delivery.previous or not (record.reverts or record.is_resolved)
+        if record.name == delivery.previous
+        or not (record.reverts or record.is_resolved)
+        or (delivery.previous is None and (record.has_stated_name or record.previous))
     )
     if (latest := next(chained, None)) and latest.name != delivery.previous:
         raise BacklogError(

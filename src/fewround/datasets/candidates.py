@@ -11,8 +11,9 @@ from msgspec.structs import replace
 from fewround.block_ids import pack_ids
 from fewround.datasets.delivery_changes import apply_delivery
 from fewround.datasets.disk_changes import DiskChanges
-from fewround.datasets.obstacles import Example, report_examples
+from fewround.datasets.obstacles import Example, describe_path, report_examples
 from fewround.datasets.path_index import PathIndex
+from fewround.datasets.row_counts import DeliveryResult, check_row_counts
 from fewround.protocol.block_table import PackedBlocks, get_identity
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.deliveries import Addition, Delivery
@@ -37,11 +38,12 @@ def create_candidate(
     block_tables: Mapping[str, str],
     changes: DiskChanges,
     paths: PathIndex,
+    expected_row_count: int | None,
 ) -> Candidate:
     """Return the result of `deliveries`, in order. `changes` and `paths` are the parent's."""
     replicas, committed_ids, latest = changes.replicas, changes.committed_ids, changes.blocks
     missing_ids, unlabeled = set[str](), set(block_tables)
-
+    misspelled: list[Example] = []
     held: dict[str, HeldBlock] = {}  # of the next additions
 
     def prefetch_blocks(block_ids: list[str]) -> None:
@@ -65,9 +67,12 @@ def create_candidate(
         if (path, locations, table) == (block.path, block.locations, block.table):
             return block
         unlabeled.discard(block_id)
+        if path != block.path and path.replace("\\", "/").removeprefix("./") == block.path:
+            misspelled.append(describe_path(path))
         return HeldBlock(block_id, path, block.row_count, block.holders, locations, table)
 
     blocks, obstacles, added_ids = latest, list[Obstacle](), list[bytes]()
+    earlier: list[tuple[Delivery, int | None, list[str]]] = []  # with its rows and its added keys
     for delivery in deliveries:
         parent, applied = (
             blocks,
@@ -76,7 +81,10 @@ def create_candidate(
         blocks, obstacles = applied.blocks, obstacles or applied.obstacles
         if delivery is not deliveries[-1]:
             differences = blocks.entries.compare_entries(parent.entries)
-            added_ids.append(pack_ids(key for key, old, _ in differences if not old).tobytes())
+            added_keys = [key for key, old, _ in differences if not old]
+            added_ids.append(pack_ids(added_keys).tobytes())
+            is_known = not any(block_id in blocks for block_id in missing_ids)
+            earlier.append((delivery, blocks.row_count if is_known else None, added_keys))
     missing = [blocks[block_id] for block_id in missing_ids if block_id in blocks]
     if missing:
         blocks = blocks.apply_changes((block.id, None) for block in missing)
@@ -92,19 +100,24 @@ def create_candidate(
         blocks = _share_placement(blocks.apply_changes(changes.iterate_placements()), changes)
         changes = DiskChanges(replicas, blocks, committed_ids, changes)
     paths = PathIndex(blocks, paths)
-    obstacles = obstacles or _check_paths(paths, changes) or _check_availability(missing, changes)
-    return Candidate(changes, paths, obstacles, added_ids)
-
-
-def check_row_count(blocks: PackedBlocks[HeldBlock], *expected: int | None) -> list[Obstacle]:
-    """Return an obstacle unless each stated count in `expected` is that of `blocks`."""
-    messages = [
-        f"The snapshot would have {blocks.row_count:,} rows, but the stated count is {count:,}. "
-        "Finish the delivery, or have the producer count its rows again."
-        for count in expected
-        if count not in (None, blocks.row_count)
+    results = [
+        DeliveryResult(delivery, row_count, not all(blocks.entries.mark_keys(added_keys)))
+        for delivery, row_count, added_keys in earlier
     ]
-    return [Obstacle("unexpected_row_count", message) for message in messages[:1]]
+    results += (DeliveryResult(delivery, blocks.row_count) for delivery in deliveries[-1:])
+    obstacles = (
+        obstacles
+        or report_examples(
+            "invalid_change",
+            "These paths separate their directories with '\\', so no glob could remove them",
+            misspelled,
+            "Write them with '/'.",
+        )
+        or _check_paths(paths, changes)
+        or _check_availability(missing, changes)
+        or (check_row_counts(results, expected_row_count) if results else [])
+    )
+    return Candidate(changes, paths, obstacles, added_ids)
 
 
 def _share_placement(

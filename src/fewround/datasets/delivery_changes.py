@@ -3,16 +3,19 @@
 from collections.abc import Callable, Collection, Container, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import chain, compress, islice
+from typing import Any, cast
 
 import numpy as np
 from msgspec.structs import replace
 
 from fewround.block_ids import iterate_ids, pack_ids
-from fewround.datasets.globs import list_path_matches, match_globs
+from fewround.datasets.globs import list_path_matches, list_unmatched_globs, match_globs
 from fewround.datasets.obstacles import Example, describe_path, report_examples
-from fewround.protocol.block_table import PackedBlocks, get_identity
+from fewround.protocol.block_table import Block, PackedBlocks, get_identity
 from fewround.protocol.commit import Obstacle
+from fewround.protocol.datasets import Snapshot
 from fewround.protocol.deliveries import Addition, Delivery
+from fewround.protocol.schema import parse_definition
 from fewround.store.records import HeldBlock
 
 # Returns the entry of a block that the parent lacks. Only its row count affects the snapshot.
@@ -41,7 +44,9 @@ def apply_delivery(
 
     Unless `delivery` is a full list, this takes time only for its entries and its globs' matches.
     """
-    removed, unknown_ids = _find_removed_keys(parent, delivery)
+    matched_keys = list_path_matches(parent, delivery.remove_globs)
+    removed, unknown_ids = _find_removed_keys(parent, delivery, matched_keys)
+    matched_paths = (block.path for _, block in parent.entries.select_items(matched_keys))
     present, unstated = list[Example](), list[Example]()
     listed, new_count = set[str](), 0
     is_replacement = delivery.is_full_list and bool(parent)
@@ -78,6 +83,7 @@ def apply_delivery(
         has_repeats = len(listed) + len(parent) - len(changed_keys) < len(delivery.additions)
         entries = entries.apply_changes((key, None) for key in changed_keys if key not in listed)
     obstacles = [
+        *check_globs(delivery, matched_paths),
         *report_examples(
             "invalid_change",
             "The delivery removes blocks that the latest snapshot lacks",
@@ -104,6 +110,36 @@ def apply_delivery(
         ),
     ]
     return AppliedDelivery(parent.replace_entries(entries), obstacles)
+
+
+def has_result(delivery: Delivery, parent: Snapshot, snapshot: Snapshot) -> bool:
+    """Return whether `delivery` turns `parent` into `snapshot`."""
+    schema, blocks = snapshot.schema or {}, snapshot.table
+    for name, text in delivery.column_types.items():
+        if name not in schema or schema[name].type != parse_definition(text).type:
+            return False
+
+    def create_block(addition: Addition) -> Any:
+        row_count = int(addition.block_id not in blocks.empty_ids)
+        return blocks.get(addition.block_id) or Block(addition.block_id, addition.path, row_count)
+
+    applied = apply_delivery(cast(Any, parent.table), (), delivery, create_block)
+    return not applied.obstacles and applied.blocks.digest == blocks.digest
+
+
+def check_globs(delivery: Delivery, matched_paths: Iterable[str]) -> list[Obstacle]:
+    """Return an obstacle for a glob without a match, unless the result is stated another way."""
+    required = set(delivery.remove_globs).difference(delivery.optional_globs)
+    if not required or delivery.is_full_list or delivery.row_count is not None:
+        return []
+    return report_examples(
+        "invalid_change",
+        "These globs remove nothing, because no path of the latest snapshot matches them",
+        (((), (), repr(glob)) for glob in list_unmatched_globs(required, matched_paths)),
+        "A glob matches a whole path that `fewround dataset files` lists, as 'month=1/*' does. "
+        "Correct them. If they may match nothing, pass --expect-rows N, or have the producer state "
+        "`missing_ok`.",
+    )
 
 
 def _omit_unchanged_entries(
@@ -157,10 +193,10 @@ def _iterate_batches(additions: Iterable[Addition], size: int) -> Iterator[list[
 
 
 def _find_removed_keys(
-    parent: PackedBlocks[HeldBlock], delivery: Delivery
+    parent: PackedBlocks[HeldBlock], delivery: Delivery, matched_keys: Iterable[str]
 ) -> tuple[Collection[str], list[str]]:
     """Return the identities that `delivery` removes by id or glob, and its ids that match none."""
-    keys = dict.fromkeys(list_path_matches(parent, delivery.remove_globs))
+    keys = dict.fromkeys(matched_keys)
     unknown_ids, empty_keys = [], dict[str, list[str]]()
     removals = delivery.removals
     for block_id, is_known in zip(removals, parent.entries.mark_keys(removals), strict=True):

@@ -1,12 +1,14 @@
 """The difference between a dataset's latest snapshot and the one that a commit would make."""
 
-from collections.abc import Set
-from dataclasses import dataclass
+from collections.abc import Mapping, Set
+from dataclasses import dataclass, field
 
+from fewround.datasets.allowances import RepeatAllowances
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.key_sets import KeyCollector
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks
+from fewround.protocol.schema import ColumnDefinition
 from fewround.store.records import DatasetRecord, HeldBlock
 
 
@@ -15,7 +17,8 @@ class Difference:
     """The input of the checks of a commit's content. Sets and keys are block identities."""
 
     dataset: DatasetRecord  # with the tables of the next snapshot
-    request: CommitRequest  # with the `allow_repeats` and `column_types` of its deliveries
+    request: CommitRequest  # with the `column_types` of its deliveries
+    allowances: RepeatAllowances
     replicas: ReplicaIndex
     committed_ids: Set[str]  # the blocks of all snapshots so far
     latest: PackedBlocks[HeldBlock]
@@ -23,6 +26,8 @@ class Difference:
     added: Set[str]
     dropped: Set[str]
     renamed: Set[str]
+    # Of a revert: the earlier definition of each column that it resets, or None for a new column.
+    reverted_columns: Mapping[str, ColumnDefinition | None] = field(default_factory=dict)
 
 
 def compute_difference(
@@ -43,6 +48,7 @@ def compute_difference(
     return Difference(
         dataset=dataset,
         request=request,
+        allowances=RepeatAllowances([request.allow_repeats]),
         replicas=replicas,
         committed_ids=committed_ids,
         latest=latest,

@@ -1,9 +1,11 @@
 """The globs of a commit's options, and the names of a block that they match."""
 
 import re
+from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from fnmatch import translate
 from functools import lru_cache
+from itertools import takewhile
 from os.path import commonprefix
 
 from fewround.protocol.block_table import PackedBlocks
@@ -31,6 +33,20 @@ def normalize_name(name: str) -> str:
 
 def get_literal_prefix(glob: str) -> str:
     return _WILDCARD.split(glob)[0]
+
+
+def list_unmatched_globs(globs: Iterable[str], names: Iterable[str]) -> list[str]:
+    """Return those of `globs` that match none of `names`."""
+    ordered = sorted(names)
+
+    def has_match(glob: str) -> bool:
+        prefix = get_literal_prefix(glob)
+        later = map(ordered.__getitem__, range(bisect_left(ordered, prefix), len(ordered)))
+        if prefix == glob:
+            return next(later, None) == glob
+        return match_globs([glob], takewhile(lambda name: name.startswith(prefix), later))
+
+    return [glob for glob in globs if not (ordered and has_match(glob))]
 
 
 def iterate_matches(

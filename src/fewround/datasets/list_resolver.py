@@ -204,13 +204,15 @@ class _ListResolver:
         )
 
     def _may_skip_delivery(self) -> bool:
+        """A failed step can leave a list empty, so only a row count confirms that."""
         request = self._request
-        return request.incremental and request.previous is None and request.expect_rows is None
+        is_chained = request.previous is not None and bool(request.files or request.remove)
+        return request.incremental and not is_chained and request.expect_rows is None
 
     def _list_ambiguities(self, omitted: list[str]) -> Ambiguities:
         """`omitted` are the committed blocks that a full list drops without another statement."""
         request, parent = self._request, self._parent
-        lost = dict(iterate_lost_blocks(self._changes))
+        lost = dict(iterate_lost_blocks(request, self._changes))
         kept_lost: Mapping[str, HeldBlock] = {}
         if not has_all_hashes(request) or (request.incremental and request.previous is None):
             dropped = {*self._removed, *self._overwritten, *self._contested, *omitted}
@@ -221,6 +223,7 @@ class _ListResolver:
             for key in (omitted if request.previous is None else ())
             if key not in self._contested and not (key in deleted and self._are_mounted(lost[key]))
         )
+        remedies = "--expect-rows" if request.previous else "--previous or --expect-rows"
         return {
             **self._ambiguities,
             COINCIDENCE_CAUSE: (
@@ -245,7 +248,7 @@ class _ListResolver:
             "These committed files are on no worker, and --remove does not match them": (
                 describe_block(block, "last on") for block in kept_lost.values() if block.row_count
             ),
-            "Without --previous or --expect-rows, these unlisted files may have been skipped": (
+            f"Without {remedies}, these unlisted files may have been skipped": (
                 self._iterate_unlisted_files() if self._may_skip_delivery() else ()
             ),
         }

@@ -13,7 +13,6 @@ from posixpath import dirname
 from fewround.blocks.partitions import parse_partitions
 from fewround.columns.definitions import PARTITION_NULLS
 from fewround.datasets.difference import Difference
-from fewround.datasets.globs import match_globs
 from fewround.errors import abbreviate_names
 from fewround.protocol.block_table import Block
 from fewround.protocol.commit import Obstacle
@@ -36,11 +35,11 @@ def check_partition_spellings(difference: Difference, schema: Schema) -> list[Ob
     A Delta table's log states its partition values, so its own directories are not checked.
     """
     names = {name for name, item in schema.items() if item.type.kind == "text"}
-    globs, entries = difference.request.allow_repeats, difference.blocks.entries
+    allowances, entries = difference.allowances, difference.blocks.entries
 
     def iterate_new_blocks() -> Iterator[Block]:
-        for _, block in entries.select_items(difference.added):
-            if block.row_count and not (block.table or match_globs(globs, [block.path])):
+        for key, block in entries.select_items(difference.added):
+            if block.row_count and not (block.table or allowances.is_allowed(key, block.path)):
                 yield block
 
     new_directories = {dirname(block.path) for block in iterate_new_blocks()} if names else set()

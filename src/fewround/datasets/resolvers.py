@@ -6,6 +6,7 @@ import msgspec
 
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.list_resolver import has_all_hashes, resolve_list
+from fewround.datasets.obstacles import describe_path, report_examples
 from fewround.datasets.path_index import PathIndex
 from fewround.datasets.replicas import ReplicaIndex
 from fewround.datasets.resolution import Resolution
@@ -63,7 +64,14 @@ def _resolve_with_tables(request: CommitRequest, changes: DiskChanges) -> Resolu
         additions=(*tables.delivery.additions, *plain.delivery.additions),
         removals=tables.delivery.removals + plain.delivery.removals,
     )
-    return replace(tables, delivery=delivery, obstacles=plain.obstacles)
+    unconfirmed = plain.delivery.additions if request.expect_rows is None else ()
+    obstacles = plain.obstacles or report_examples(
+        "ambiguous_changes",
+        "These new plain files may be a table's, in a copy without its log",
+        (describe_path(item.path) for item in unconfirmed if item.block_id not in blocks),
+        "If they are further rows, pass --expect-rows N. Otherwise finish the table's copy.",
+    )
+    return replace(tables, delivery=delivery, obstacles=obstacles)
 
 
 def _resolve_plain_files(

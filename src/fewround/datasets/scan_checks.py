@@ -6,7 +6,9 @@ from collections.abc import Iterable, Iterator, Mapping
 from functools import cache
 from urllib.parse import unquote
 
-from fewround.blocks.partitions import list_staged_columns
+from msgspec.structs import replace
+
+from fewround.blocks.partitions import list_staged_columns, parse_partitions
 from fewround.datasets.copies import get_file_identity, is_active
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.globs import match_globs
@@ -158,6 +160,23 @@ def iterate_withdrawn_blocks(changes: DiskChanges) -> Iterator[tuple[str, HeldBl
         block = changes.blocks.get(key)
         if block and (key in replicas.inactive.whole or block.path in vacuumed):
             yield key, block
+
+
+def iterate_vacated_blocks(
+    changes: DiskChanges, new_paths: Iterable[str]
+) -> Iterator[tuple[str, HeldBlock]]:
+    """Yield the committed blocks that have left a holder, in a partition with a new file.
+
+    A copy of which the producer does not know, as of a repair plan, would hide their replacement.
+    """
+    replicas, partitions = changes.replicas, None
+    for key, held in changes.iterate_held("relocated"):
+        block = changes.blocks[key]
+        if former := replicas.workers.intersection(block.holders).difference(held.holders):
+            if partitions is None:
+                partitions = set(map(parse_partitions, new_paths))
+            if parse_partitions(block.path) in partitions:
+                yield key, replace(block, holders=tuple(sorted(former)))
 
 
 def iterate_linked_files(changes: DiskChanges, allowed_globs: tuple[str, ...]) -> Iterator[Example]:

@@ -12,6 +12,7 @@ from typing import cast
 import msgspec
 import numpy as np
 
+from fewround.block_ids import ID_TYPE, iterate_ids
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.globs import match_globs
 from fewround.datasets.obstacles import Example, describe_block, describe_path, report_examples
@@ -23,6 +24,7 @@ from fewround.datasets.scan_checks import (
     check_workers,
     iterate_linked_files,
     iterate_missing_parts,
+    iterate_vacated_blocks,
     iterate_withdrawn_blocks,
 )
 from fewround.protocol.api import CommitRequest
@@ -73,9 +75,24 @@ def iterate_new_blocks(
             yield key, changes.replicas.active_blocks[key]
 
 
-def iterate_lost_blocks(changes: DiskChanges) -> Iterator[tuple[str, HeldBlock]]:
-    """Yield the committed blocks that all members answer without."""
-    return changes.iterate_committed("absent") if not changes.replicas.silent_workers else iter(())
+def iterate_lost_blocks(
+    request: CommitRequest, changes: DiskChanges
+) -> Iterator[tuple[str, HeldBlock]]:
+    """Yield the committed blocks that all members answer without.
+
+    A revert moves no file. With a row count, a retained file suffices for a block that it restored.
+    """
+    replicas = changes.replicas
+    if replicas.silent_workers or not changes.get_keys("absent"):
+        return iter(())
+    records = () if request.expect_rows is None else replicas.dataset.deliveries.values()
+    packed = b"".join(record.restored_ids for record in records)
+    restored = set(iterate_ids(np.frombuffer(packed, ID_TYPE)))
+    return (
+        (key, block)
+        for key, block in changes.iterate_committed("absent")
+        if not (key in restored and replicas.blocks.count_replicas(key))
+    )
 
 
 def may_coincide(dataset: DatasetRecord, block: HeldBlock, copy_count: int) -> bool:
@@ -157,7 +174,7 @@ class _ScanResolver:
 
     def resolve(self, has_table_changes: bool) -> Resolution:
         self._add_files()
-        lost = dict(iterate_lost_blocks(self._changes))
+        lost = dict(iterate_lost_blocks(self._request, self._changes))
         # The loss of a file without rows changes no result, so it needs no statement.
         self._removed |= {key: block for key, block in lost.items() if not block.row_count}
         obstacles = self._check_completion(
@@ -308,7 +325,11 @@ class _ScanResolver:
         added = {item.block_id for item in self._additions} if request.reinstate else set()
         removed = (item for item in changes.iterate_held("removed") if item[0] not in added)
         degraded = (item for item in changes.iterate_held("degraded") if item[0] not in lost)
+        new_paths = (item.path for item in self._additions if item.block_id not in self._renamed)
         return ambiguities | {
+            "Without --expect-rows, new files may replace these, which have left a holder": (
+                describe_kept(iterate_vacated_blocks(changes, new_paths), "no longer on")
+            ),
             "These committed files have been removed or retained, and only their pieces remain": (
                 describe_kept(iterate_withdrawn_blocks(changes), "on")
             ),

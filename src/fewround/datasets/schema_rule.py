@@ -74,6 +74,7 @@ class SchemaChange:
             or not item.has_only_nulls
             or all(file.has_only_nulls for file in self._delivered.get(name, ()))
         }
+        self._reverted_names = set(self._revert_definitions())
         self.schema: Schema = dict(self._kept)
         for name, declared in self._declared.items():
             # Only the default of a zone, and an order that is revoked, depend on committed files.
@@ -98,7 +99,8 @@ class SchemaChange:
     @property
     def has_stated_change(self) -> bool:
         """Whether a declaration or a table changes a type, which needs no new file."""
-        return bool(self._table_names or self.list_changed_types().keys() & self._declared.keys())
+        declared_names = self.list_changed_types().keys() & self._declared.keys()
+        return bool(self._table_names or self._reverted_names or declared_names)
 
     def list_changed_types(self) -> dict[str, str]:
         return compare_column_types(self._saved or {}, self.schema)
@@ -117,6 +119,7 @@ class SchemaChange:
                 items = self._difference.replicas.blocks.select_items(self._difference.added)
                 keys = [key for key, x in items if self._find_file_schema(key, x) in schemas]
                 yield self._create_obstacle(name, keys)
+        yield from self._check_renamed_columns()
 
     def check_conversions(self, mistyped: Mapping[str, Sequence[str]]) -> list[Obstacle]:
         """`mistyped` has, by block, the columns whose values do not convert to `schema`."""
@@ -124,7 +127,7 @@ class SchemaChange:
         for key, names in mistyped.items():
             for name in names:
                 is_new = key in self._difference.added and self.schema[name].type.kind != "mixed"
-                if is_new or name in self._declared:
+                if is_new or name in self._declared or name in self._reverted_names:
                     keys_by_column[name].append(key)
         return [self._create_obstacle(name, keys) for name, keys in sorted(keys_by_column.items())]
 
@@ -141,6 +144,29 @@ class SchemaChange:
             if not (self.schema[name].type.is_declared or self.schema[name].type.kind == "text")
             and any(item.type.kind == "text" for item in definitions.get(name, ()))
         ]
+
+    def _check_renamed_columns(self) -> Iterator[Obstacle]:
+        """A rename replaces every block, and would leave a declared type with the old name."""
+        saved, difference = self._saved or {}, self._difference
+        new_names = sorted(self._delivered.keys() - saved.keys())
+        undeclared = [name for name in new_names if name not in self._declared]
+        absent = {
+            name: format_definition(item)
+            for name, item in saved.items()
+            if item.type.is_declared and name not in self._delivered
+            if any(format_definition(item) != format_definition(self.schema[x]) for x in undeclared)
+        }
+        if len(absent) <= len(new_names) - len(undeclared):
+            return
+        added = difference.blocks.entries.select_items(difference.added)
+        if sum(block.row_count for _, block in added) == difference.blocks.row_count:
+            types = abbreviate_names(f"{name}={text}" for name, text in sorted(absent.items()))
+            message = (
+                f"No file has the declared columns {types} any more, and these are new: "
+                f"{abbreviate_names(undeclared)}. A renamed column does not keep its type, so "
+                "state that of each new one with --column-type NAME=TYPE."
+            )
+            yield Obstacle("column_type", message, columns=tuple(undeclared))
 
     @cached_property
     def _earlier(self) -> _FileDefinitions:
@@ -172,6 +198,18 @@ class SchemaChange:
             for name, item in saved.items()
             if item.type.is_declared
         }
+
+    def _revert_definitions(self) -> Iterator[str]:
+        """Undo a reverted delivery's changes in `_kept`, and yield each column that changes."""
+        difference, held = self._difference, self._difference.replicas.blocks
+        for name, definition in difference.reverted_columns.items():
+            if definition:
+                self._kept[name] = extend_definition(definition, self._earlier.get(name, {}))
+            elif name in self._earlier or not all(key in held for key in difference.blocks):
+                continue  # a later delivery has the column too, or may have it
+            else:
+                self._kept.pop(name, None)
+            yield name
 
     def _complete_schema(self, saved: Schema) -> Schema:
         """Add what a schema of format 4 lacks, once all of its files are held."""

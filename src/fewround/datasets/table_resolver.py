@@ -126,7 +126,9 @@ class _TableResolver:
             *self._check_stated_versions(changes),
             *_check_decimal_partitions(self._inventories),
         ]
-        obstacles = obstacles or list(self._check_doubts(changes))
+        obstacles = (
+            obstacles or list(self._check_doubts(changes)) or list(self._check_silent_copies())
+        )
         delivery = Delivery(
             dataset=self._dataset.name,
             parent=self._dataset.latest_snapshot or "none",
@@ -241,12 +243,12 @@ class _TableResolver:
             self._refuse("table_conflict", message, worker)
 
     def _check_own_version(self, table: Table, worker: str, log: TableLog) -> None:
-        """A stated version that changes no file may be another on a copy that has not answered."""
+        """A stated version that may be a VACUUM may be another on a copy that has not answered."""
         record, members = table.record, self._dataset.members
         version = max(
             log.last_change[0] if log.last_change else 0, record.log.version if record else 0
         )
-        if table.authority or (table.stated_version or 0) <= version:
+        if table.authority or log.is_written or (table.stated_version or 0) <= version:
             return
         copies = set(members).intersection(record.workers) if record else members
         silent = sorted(name for name in copies if not self._has_other_files(name))
@@ -401,6 +403,26 @@ class _TableResolver:
                     f"pass --table-version {table.name}={log.version}."
                 )
                 yield Obstacle("unfinished_delivery", message, workers=tuple(table.current))
+
+    def _check_silent_copies(self) -> Iterator[Obstacle]:
+        """Without a stated version, a copy that shows no log may have a later one.
+
+        No row count rules that out, because a restatement can keep it.
+        """
+        members = set(self._dataset.members)
+        unseen = members.intersection(self._dataset.new_members) - self._inventories.keys()
+        for table in self._copies.tables.values():
+            if table.authority or table.stated_version is not None or not table.record:
+                continue
+            copies = unseen | members.intersection(table.record.workers)
+            if silent := sorted(name for name in copies if not self._has_other_files(name)):
+                message = (
+                    f"Table {table.name} may have a later version than "
+                    f"{self._records[table.name].log.version} on {abbreviate_names(silent)}, whose "
+                    f"log is not available. Start them, or pass --table-version {table.name}=N "
+                    "with the version that the producer has written."
+                )
+                yield Obstacle("silent_members", message, workers=tuple(silent))
 
     def _check_first_workers(self) -> Iterator[Obstacle]:
         """Before a commit has recorded the tables, any other worker may have a further one."""

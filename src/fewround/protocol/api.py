@@ -39,7 +39,7 @@ FINAL_STATES = frozenset({"complete", "refused", "cancelled", "failed"})
 _JOB_ID = re.compile("[0-9a-f]{16}")
 _RESOLVER_FIELDS = (
     *("name", "previous", "table_versions", "tables", "remove_tables"),
-    *("files", "incremental", "remove"),
+    *("files", "incremental"),
 )
 
 
@@ -66,6 +66,8 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     allow_repeats: tuple[str, ...] = ()  # globs
     column_types: dict[ColumnName, str] = {}  # each as `parse_definition` takes it
     parent: Identifier | None = None  # the snapshot that must be the latest, or "none"
+    has_default_parent: bool = False  # a program has set `parent`, so it confirms no change
+    night: DeliveryName | None = None  # for the delivery's record; a run sets it
     base: Identifier | tuple[Identifier, ...] | None = None  # ignored since release 0.6.0
     idempotency_key: IdempotencyKey | None = None
     request_id: RequestId | None = None  # a job's commit has the job's id
@@ -84,6 +86,10 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
             raise ValueError("`files` lists no path; it must have every path of the snapshot")
         for text in self.column_types.values():
             parse_definition(text)
+
+    @property
+    def stated_parent(self) -> str | None:
+        return None if self.has_default_parent else self.parent
 
 
 class Submission(Struct, frozen=True, kw_only=True, tag_field="kind", forbid_unknown_fields=True):

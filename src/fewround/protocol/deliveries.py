@@ -78,3 +78,8 @@ class DeliveryRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_resolved: bool = False  # a resolver made it, so `digest` is that of the request's options
     reverts: str | None = None
     added_ids: bytes = b""  # only if `is_superseded`: those of its added blocks, 16 bytes each
+    night: str | None = None  # that of the run which committed it
+    has_stated_name: bool = False  # of a resolver's delivery: `name` is no idempotency key
+    restored_ids: bytes = b""  # only with `reverts`: those of its added blocks, 16 bytes each
+    # The reverts for which it has stated what becomes of their changes, so none is asked again.
+    settled_reverts: tuple[str, ...] = ()

@@ -133,21 +133,26 @@ def create_header(fields: Mapping[str, Any]) -> Delivery:
     """Return a delivery with `fields`, or raise `DeliveryFormatError` with the field."""
     try:
         delivery = msgspec.convert(fields, Delivery)
-        check_delivery_name(delivery.name)
-        for text in delivery.column_types.values():
-            parse_definition(text)
+        check_header(delivery)
     except ValueError as error:
         raise DeliveryFormatError(_describe_error(error)) from None
+    return delivery
+
+
+def check_header(delivery: Delivery) -> None:
+    """Raise `ValueError` unless the fields of `delivery` are valid, beyond their types."""
+    check_delivery_name(delivery.name)
+    for text in delivery.column_types.values():
+        parse_definition(text)
     if delivery.name is None and delivery.parent is None:  # either prevents a second commit
-        raise DeliveryFormatError('the header needs a `name`, such as "2030-01-31"')
+        raise ValueError('the header needs a `name`, such as "2030-01-31"')
     if delivery.name and delivery.name == delivery.previous:
-        raise DeliveryFormatError(f"`previous` must differ from the name {delivery.name!r}")
+        raise ValueError(f"`previous` must differ from the name {delivery.name!r}")
     if delivery.part_index >= delivery.part_count:
-        raise DeliveryFormatError(
+        raise ValueError(
             f"`part_index` counts from 0, so it must be below `part_count` "
             f"({delivery.part_count}), not {delivery.part_index}"
         )
-    return delivery
 
 
 def parse_path(text: str) -> str:

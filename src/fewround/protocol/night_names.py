@@ -7,3 +7,8 @@ def split_night_name(name: str) -> list[str | int]:
     """Return a sort key in which each run of digits counts as a number, as for `sort -V`."""
     parts = re.split(r"([0-9]+)", name)
     return [int(part) if index % 2 else part for index, part in enumerate(parts)]
+
+
+def has_same_form(name: str, other: str) -> bool:
+    """Return whether the names differ only in their numbers, as two dates do."""
+    return split_night_name(name)[::2] == split_night_name(other)[::2]

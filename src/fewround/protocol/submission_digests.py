@@ -79,5 +79,5 @@ def _select_fields(struct: Struct) -> dict[str, object]:
 
 def _is_digested(name: str, value: object) -> bool:
     """Return whether a commit's field counts. A later one does only if it is set."""
-    is_ignored = name in ("availability_timeout", "base", "request_id")
+    is_ignored = name in ("availability_timeout", "base", "request_id", "has_default_parent")
     return name in _FORMAT_4_COMMIT_FIELDS or (bool(value) and not is_ignored)

@@ -150,7 +150,8 @@ class DeferredComparison(Struct, frozen=True, array_like=True):
     """The blocks added since `base_snapshot` may not have been compared with all kept ones."""
 
     base_snapshot: str
-    allow_repeats: tuple[str, ...]  # the globs of the commits since
+    allow_repeats: tuple[str, ...]  # before format 6, the globs of all commits since
+    delivery_globs: tuple[tuple[str, ...], ...] = ()  # those of each delivery of this commit
 
 
 class SnapshotRecord(Struct, frozen=True, array_like=True):

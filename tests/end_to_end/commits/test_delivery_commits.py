@@ -66,7 +66,7 @@ def test_a_malformed_delivery_names_its_line_and_changes_nothing(cluster, produc
         words[-1].write_text("".join(content))
         assert cause in cluster.run_command(*words, exit_code=2).stderr
     words[-1].write_text("".join(lines))
-    assert "`remove` cannot be" in cluster.run_command(*words, "--remove", "*", exit_code=2).stderr
+    assert "`name` cannot be" in cluster.run_command(*words, "--name", "n", exit_code=2).stderr
     assert cluster.client.get_history(producer.dataset)["snapshots"] == []
 
 

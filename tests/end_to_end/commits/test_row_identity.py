@@ -184,3 +184,44 @@ def test_small_months_with_equal_rows_count_after_their_repeats_are_allowed(site
     with pytest.raises(CommitRefusedError, match="--allow-repeats"):
         site.commit_tables(months)
     assert site.commit(allow_repeats="*") == count_fitted_rows(site) == 24 * 24
+
+
+def test_allow_repeats_covers_only_its_own_deferred_commit(site):
+    site.commit_tables(POLICIES[:2], key="policy_id")
+    site.write_file("allowed", POLICIES[1][:500])
+    site.write_file("retry", POLICIES[1][500:1000])
+    allowed = site.create_delivery("allowed", "allowed", options=["--allow-repeats=*"])
+    retry = site.create_delivery("retry", "retry")
+    lose_samples_of_worker(site)
+    total = site.commit(delivery=allowed)
+    site.commit(delivery=retry)
+    site.cluster.recover()
+    with pytest.raises(RefusalError) as refusal:
+        count_fitted_rows(site)
+    assert refusal.value.reason.terms == ("part-1", "retry")
+    assert count_fitted_rows(site, snapshot="allowed") == total
+
+
+@pytest.mark.parametrize("allowing_name", ["monday", "tuesday"])
+def test_allow_repeats_covers_only_its_own_delivery_of_a_backlog(site, allowing_name):
+    """Tuesday repeats some of Monday's rows, so only its own statement admits them."""
+    total = site.commit_tables(POLICIES[:2], key="policy_id")
+    site.write_file("monday", POLICIES[2])
+    site.write_file("tuesday", POLICIES[2][:500])
+    options = {"monday": [], "tuesday": ["--previous=monday"]}
+    options[allowing_name].append("--allow-repeats=*")
+    backlog = [site.create_delivery(name, name, options=options[name]) for name in options]
+    if allowing_name == "monday":
+        assert "tuesday (rows of monday)" in site.expect_refusal(delivery=backlog)["message"]
+    else:
+        assert site.commit(delivery=backlog) == total + ROW_COUNT + 500
+
+
+@pytest.mark.parametrize("repeated_count", [10, 1500])
+def test_first_unattended_commit_asks_for_the_identity_of_equal_rows(site, repeated_count):
+    site.write_file("first", pa.concat_tables([POLICIES[0], POLICIES[0][:repeated_count]]))
+    site.cluster.client.create_dataset(site.name, 1, require_deliveries=True)
+    delivery = site.create_delivery("first")
+    assert "--row-identity none" in site.expect_refusal(delivery=delivery)["message"]
+    site.cluster.client.create_dataset(site.name, 1, row_identity="none")
+    assert site.commit(delivery=delivery) == ROW_COUNT + repeated_count

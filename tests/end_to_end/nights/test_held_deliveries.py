@@ -405,9 +405,8 @@ def test_removal_by_id_after_a_revert_names_the_restored_block(portfolio):
         writer.write_table(create_rows(2), "4")
     words = portfolio.list_words("--delivery", writer.path)
     refusal = portfolio.cluster.run_command(*words, exit_code=3).stderr
-    restored_id, reverted_id = re.findall(r"\b[0-9a-f]{32}\b", refusal)
-    writer.path.write_text(writer.path.read_text().replace(reverted_id, restored_id))
-    portfolio.run("--delivery", writer.path)
+    assert re.search(r"has restored: 2/\S+\.parquet\. .* --remove GLOB", refusal)
+    portfolio.run("--delivery", writer.path, "--remove", "2/*")
     assert portfolio.load_fit("4").nobs == len(HISTORY_ROWS) + len(create_rows(2))
 
 

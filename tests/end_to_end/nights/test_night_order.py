@@ -138,7 +138,7 @@ def test_timely_night_follows_the_correction_of_another_model(nights):
     nights.write_file(2)
     nights.run_night(2, model="a", exit_code=3, MAX_RATE_CHANGE="1e-9")
     nights.write_file(2, seed=20)
-    nights.run_night(2, "--remove=2.parquet", "--idempotency-key=fix", model="a")
+    nights.accept_night(2, "--remove=2.parquet", "--idempotency-key=fix", model="a")
     nights.write_file(3)
     assert nights.run_night(3, model="b")["row_count"] == 3 * ROW_COUNT
 
@@ -170,7 +170,8 @@ def test_incremental_nights_are_shared_with_a_copied_directory(nights):
     for night in (2, 3):
         nights.write_file(night)
     for night, model in ((2, "a"), (2, "b"), (3, "a"), (2, "copy"), (3, "copy")):
-        result = nights.run_night(night, "--incremental", listed=[night], model=model)
+        options = "--incremental", f"--previous={night - 1}"
+        result = nights.run_night(night, *options, listed=[night], model=model)
         assert result["row_count"] == night * ROW_COUNT
     assert nights.run_night(3, "--incremental", listed=[3], model="new")["row_count"] == 9000
 
@@ -226,3 +227,46 @@ def test_new_leader_reports_worker_local_replacements(cluster, tmp_path):
         expected = cluster.client._send_request(*request)
     cluster.restart(cluster.get_leader())
     assert cluster.client._send_request(*request)["changes"] == expected["changes"] != []
+
+
+@pytest.mark.parametrize("night_2", ["missed call", "empty list"])
+def test_incremental_night_drops_no_file_of_a_night_without_a_list(nights, night_2):
+    nights.write_file(2)
+    if night_2 == "missed call":
+        nights.write_file(3)
+        message = nights.run_night(3, "--incremental", listed=[3], model="a", exit_code=3)
+    else:
+        options = "--incremental", "--previous=1"
+        message = nights.run_night(2, *options, listed=[], model="a", exit_code=3)
+    assert "may have been skipped: 2.parquet" in message
+    result = nights.run_night(2, "--incremental", "--previous=1", listed=[2], model="a")
+    assert result["row_count"] == 2 * ROW_COUNT
+
+
+def test_stated_previous_night_stands_for_its_correction(nights):
+    options = "--incremental", "--previous=1"
+    nights.write_file(2)
+    nights.run_night(2, *options, listed=[2], model="a", exit_code=3, MAX_RATE_CHANGE="1e-9")
+    nights.write_file(2, seed=20)
+    options += "--remove=2.parquet", "--idempotency-key=fix"
+    nights.run_night(2, *options, listed=[2], model="a", exit_code=3, MAX_RATE_CHANGE="1e-9")
+    nights.write_file(3)
+    options = "--incremental", "--previous=2"
+    nights.run_night(3, *options, listed=[3], model="a", exit_code=3, MAX_RATE_CHANGE="1e-9")
+    assert nights.describe_dataset()["row_count"] == 3 * ROW_COUNT
+
+
+UNNAMED_COMMIT = pytest.mark.xfail(strict=True, reason="a commit without a name has no order")
+
+
+@pytest.mark.parametrize("later", ["parent", "named", pytest.param("", marks=UNNAMED_COMMIT)])
+def test_delayed_night_is_refused_after_any_later_night(nights, later):
+    options = count_rows(1), "--remove=1.parquet"
+    nights.write_file(1, seed=3)
+    if later == "parent":
+        nights.run_night(
+            3, *options, f"--parent={nights.describe_dataset()['snapshot']}", model="a"
+        )
+    else:
+        nights.commit_files(*options, *["--name=3"] * bool(later))
+    assert "sorts before" in nights.run_night(2, listed=[1], model="a", exit_code=3)

@@ -58,8 +58,9 @@ def test_incremental_night_needs_the_preceding_night(nights):
     nights.write_file(3)
     assert "Run that night first" in nights.run_night(3, "--incremental", listed=[3], exit_code=3)
     nights.write_file(2)
-    for night in (2, 3):
-        result = nights.run_night(night, "--incremental", listed=[night])
+    assert "3.parquet" in nights.run_night(2, "--incremental", listed=[2], exit_code=3)
+    for night, options in ((2, ["--previous=1"]), (3, [])):
+        result = nights.run_night(night, "--incremental", *options, listed=[night])
         assert result["row_count"] == night * ROW_COUNT
 
 

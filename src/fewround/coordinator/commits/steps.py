@@ -115,20 +115,28 @@ async def run_commit(
             if has_zones(dataset, leader.workers.zones)
             else None,
         )
-    elif outcome.status == "refused" and not request.dry_run:
-        await metrics.record_failure(leader.repository, name, "refused_commit")
-    if outcome.status != "committed" and not request.dry_run:  # the repository logs a snapshot
-        audit_logger.info(
-            f"commit_{outcome.status}",
-            submitter=submitter,
-            dataset=name,
-            snapshot=outcome.snapshot,
-            codes=sorted({obstacle.code for obstacle in outcome.obstacles}),
-        )
+    if not request.dry_run:
+        await report_outcome(leader.repository, outcome, submitter)
     leader.broadcast_leader_state()
     if outcome.status == "committed" and outcome.snapshot:
         leader.prepare_snapshot(name, outcome.snapshot)
     return outcome
+
+
+async def report_outcome(
+    repository: Repository, outcome: CommitOutcome, submitter: str | None
+) -> None:
+    """Write the metric and the audit line of a commit without a snapshot, which logs itself."""
+    if outcome.status == "refused":
+        await metrics.record_failure(repository, outcome.dataset, "refused_commit")
+    if outcome.status != "committed":
+        audit_logger.info(
+            f"commit_{outcome.status}",
+            submitter=submitter,
+            dataset=outcome.dataset,
+            snapshot=outcome.snapshot,
+            codes=sorted({obstacle.code for obstacle in outcome.obstacles}),
+        )
 
 
 async def _find_earlier_outcome(
@@ -192,7 +200,7 @@ async def _commit_inventories(
         )
         leader.check_serving()
         deferred = leader.deferred_comparisons.create_record(
-            difference.dataset, difference.request.allow_repeats, comparison.is_complete
+            difference.dataset, difference.allowances.globs, comparison.is_complete
         )
         return dataclasses.replace(comparison, deferred=deferred)
 

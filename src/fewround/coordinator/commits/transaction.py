@@ -9,22 +9,30 @@ from itertools import chain, pairwise
 
 from msgspec.structs import replace
 
-from fewround.coordinator.history.reverts import omit_reverted_removals
+from fewround.block_ids import pack_ids
+from fewround.coordinator.commits.ordering import check_order, describe_options
+from fewround.coordinator.history.reverts import find_reverted_columns, load_reverts
 from fewround.coordinator.inventories.replica_cache import ReplicaCache
 from fewround.coordinator.shared.resolver import SharedCommit
 from fewround.datasets import backlogs
+from fewround.datasets.allowances import create_allowances
 from fewround.datasets.backlogs import BacklogError
-from fewround.datasets.candidates import Candidate, check_row_count, create_candidate
+from fewround.datasets.candidates import Candidate, create_candidate
 from fewround.datasets.copies import get_file_identity, is_active
+from fewround.datasets.delivery_changes import check_globs, has_result
 from fewround.datasets.difference import Difference, compute_difference
 from fewround.datasets.disk_changes import DiskChanges
+from fewround.datasets.globs import iterate_matches, list_committed_names
 from fewround.datasets.list_resolver import has_all_hashes
+from fewround.datasets.normalization import normalize_delivery, normalize_request
 from fewround.datasets.obstacles import describe_path, report_examples
 from fewround.datasets.outcome import add_changes, add_findings, create_unchanged_outcome
 from fewround.datasets.partition_spellings import check_partition_spellings
 from fewround.datasets.path_index import PathIndex
 from fewround.datasets.resolution import Resolution
 from fewround.datasets.resolvers import resolve_request
+from fewround.datasets.reverted_blocks import adapt_deliveries
+from fewround.datasets.row_counts import DeliveryResult, check_row_counts
 from fewround.datasets.schema_rule import SchemaChange, compare_column_types
 from fewround.datasets.table_resolver import has_tables, match_tables
 from fewround.placement.zones import NO_ZONES, Zones
@@ -80,8 +88,11 @@ async def commit_dataset(
     cache, dataset = cache or ReplicaCache(), repository.datasets[name]
     if (job := repository.jobs.get(request.request_id or "")) and job.snapshot:
         return create_unchanged_outcome(dataset, job.snapshot)  # a resumed job has committed
+    if snapshot_id := await _find_unnamed_repetition(repository, dataset, request):
+        return create_unchanged_outcome(dataset, snapshot_id)
     try:
         statement = await asyncio.to_thread(_check_statement, dataset, request)
+        request = await asyncio.to_thread(normalize_request, request)
     except BacklogError as error:
         outcome = create_unchanged_outcome(dataset, dataset.latest_snapshot)
         return replace(outcome, status="refused", obstacles=[error.obstacle])
@@ -89,6 +100,8 @@ async def commit_dataset(
         outcome = create_unchanged_outcome(dataset, statement.snapshot)
         obstacles = await _check_reused_key(
             repository, request, outcome, inventories, cache, resolve
+        ) or check_row_counts(
+            [DeliveryResult(Delivery(dataset=name), outcome.row_count)], request.expect_rows
         )
         if obstacles:
             return replace(outcome, status="refused", obstacles=obstacles)
@@ -97,13 +110,20 @@ async def commit_dataset(
     # Every step takes time for each changed file, and a first commit can have millions.
     changes = await cache.compare_disks(repository, name, inventories)
     paths = await cache.index_paths(name, changes.blocks)
-    deliveries, obstacles = await omit_reverted_removals(repository, dataset, statement.deliveries)
-    resolution = Resolution(obstacles=obstacles)
-    if not deliveries:
+    stated = statement.deliveries or [await asyncio.to_thread(describe_options, name, request)]
+    reverts = await load_reverts(repository, cache.reverted_blocks, changes, stated)
+    deliveries, resolution = (
+        await asyncio.to_thread(adapt_deliveries, stated, reverts),
+        Resolution(),
+    )
+    if not statement.deliveries:
         resolution = await asyncio.to_thread(resolve, request, changes, paths)
+        if not resolution.obstacles:
+            obstacles = await asyncio.to_thread(_check_removals, deliveries[0], changes)
+            resolution = dataclasses.replace(resolution, obstacles=obstacles)
         deliveries = [resolution.delivery] if resolution.delivery else []
     candidate = await asyncio.to_thread(
-        create_candidate, deliveries, resolution.block_tables, changes, paths
+        create_candidate, deliveries, resolution.block_tables, changes, paths, request.expect_rows
     )
     is_listed = statement.deliveries or request.files is not None
     if is_listed and has_tables(dataset, inventories):
@@ -111,19 +131,24 @@ async def commit_dataset(
         if matched := await asyncio.to_thread(match_tables, *arguments):
             resolution = dataclasses.replace(resolution, tables=matched.tables)
             candidate = await asyncio.to_thread(
-                create_candidate, deliveries, matched.block_tables, changes, paths
+                create_candidate,
+                deliveries,
+                matched.block_tables,
+                changes,
+                paths,
+                request.expect_rows,
             )
     if shared:
         candidate = await asyncio.to_thread(shared.attach_sources, candidate, changes.blocks)
     difference = await asyncio.to_thread(
         _create_difference, request, deliveries, resolution, changes, candidate
     )
+    order = await check_order(repository, stated, reverts, difference)
     obstacles = (
         _check_resolved_parent(difference)
         or resolution.obstacles
-        or await _check_later_commits(repository, statement.deliveries, difference)
+        or order.obstacles
         or candidate.obstacles
-        or _check_stated_rows(deliveries[-1], difference)
     )
     comparison, change = RowComparison(obstacles), None
     if not obstacles:
@@ -144,6 +169,10 @@ async def commit_dataset(
         replace(record, is_superseded=True, added_ids=added_ids)
         for record, added_ids in zip(statement.records[:-1], candidate.added_ids, strict=False)
     ]
+    records += (
+        replace(record, night=request.night, settled_reverts=order.settled_reverts)
+        for record in statement.records[-1:]
+    )
     members = await asyncio.to_thread(_list_next_members, difference)
     location = (
         await asyncio.to_thread(shared.update_location, candidate.changes, changes.blocks)
@@ -155,7 +184,7 @@ async def commit_dataset(
         changes.replicas.dataset,
         difference.blocks,
         members,
-        deliveries=records + statement.records[-1:],
+        deliveries=records,
         schema=change.schema if change and is_typed else None,
         submitter=submitter,
         request_id=request.request_id,
@@ -256,18 +285,23 @@ def _check_statement(dataset: DatasetRecord, request: CommitRequest) -> _Stateme
         if not name or name == request.request_id:  # a job's status records its commit
             return _Statement([], [])
         record = replace(_create_record(name, digest), previous=request.previous, is_resolved=True)
-        return _Statement([], [record])
+        return _Statement([], [replace(record, has_stated_name=bool(request.name))])
     statement = _Statement([], [])
     for delivery in backlogs.order_deliveries(dataset.name, request.deliveries):
         digest = backlogs.compute_delivery_digest(delivery) if delivery.name else ""
         if record := backlogs.find_repetition(dataset, delivery.name, digest):
             continue
-        if request.reinstate:
-            delivery = replace(delivery, reinstate=delivery.reinstate + request.reinstate)
-        statement.deliveries.append(delivery)
+        statement.deliveries.append(_add_options(delivery, request, not statement.deliveries))
         if delivery.name:
-            links = {"previous": delivery.previous, "reverts": delivery.reverts}
-            statement.records.append(replace(_create_record(delivery.name, digest), **links))
+            restored = delivery.additions if delivery.reverts else ()
+            statement.records.append(
+                replace(
+                    _create_record(delivery.name, digest),
+                    previous=delivery.previous,
+                    reverts=delivery.reverts,
+                    restored_ids=pack_ids(item.block_id for item in restored).tobytes(),
+                )
+            )
     if record and not statement.deliveries:
         return record
     first = statement.deliveries[0]
@@ -278,6 +312,53 @@ def _check_statement(dataset: DatasetRecord, request: CommitRequest) -> _Stateme
     if (first.is_full_list or first.remove_globs) and not (first.parent or request.parent):
         backlogs.check_whole_parent(dataset, first)
     return statement
+
+
+def _add_options(delivery: Delivery, request: CommitRequest, is_first: bool) -> Delivery:
+    """Return `delivery` normalized, and with the options of `request` that apply to it."""
+    globs = delivery.remove_globs + (request.remove if is_first else ())
+    delivery = replace(
+        delivery,
+        remove_globs=globs,
+        optional_globs=delivery.optional_globs if request.expect_rows is None else globs,
+        reinstate=delivery.reinstate + request.reinstate,
+        allow_repeats=delivery.allow_repeats + request.allow_repeats,
+    )
+    return normalize_delivery(delivery)
+
+
+async def _find_unnamed_repetition(
+    repository: Repository, dataset: DatasetRecord, request: CommitRequest
+) -> str | None:
+    """Return the snapshot that the request's delivery has made, if only its `parent` names it."""
+    ids = ["none", *dataset.snapshots]
+    if not request.deliveries or any(
+        x.name or x.parent not in ids[:-1] for x in request.deliveries
+    ):
+        return None
+    try:
+        [delivery] = backlogs.order_deliveries(dataset.name, request.deliveries)
+        delivery = await asyncio.to_thread(_add_options, delivery, request, is_first=True)
+    except BacklogError:
+        return None
+    index = ids.index(delivery.parent or "")
+    parent = Snapshot(dataset.name, "", ())
+    if index:
+        parent = await repository.load_snapshot(dataset.name, ids[index])
+    snapshot = await repository.load_snapshot(dataset.name, ids[index + 1])
+    is_counted = {request.expect_rows, delivery.row_count} <= {None, snapshot.row_count}
+    is_repeated = is_counted and await asyncio.to_thread(has_result, delivery, parent, snapshot)
+    return snapshot.id if is_repeated else None
+
+
+def _check_removals(options: Delivery, changes: DiskChanges) -> list[Obstacle]:
+    """Check the globs of a list or a scan, which may also match a worker-local location."""
+
+    def iterate_names() -> Iterator[str]:
+        for _, block in iterate_matches(changes.blocks, options.remove_globs):
+            yield from list_committed_names(block)
+
+    return check_globs(options, iterate_names())
 
 
 async def _check_reused_key(
@@ -342,70 +423,30 @@ def _create_difference(
     dataset = changes.replicas.dataset
     dataset = replace(dataset, table_state=resolution.tables or dataset.table_state)
     statements: list[Delivery | CommitRequest] = [*deliveries, request]
-    request = replace(
-        request,
-        allow_repeats=tuple(chain.from_iterable(item.allow_repeats for item in statements)),
-        column_types=dict(chain.from_iterable(item.column_types.items() for item in statements)),
-    )
+    column_types = dict(chain.from_iterable(item.column_types.items() for item in statements))
+    request = replace(request, column_types=column_types)
     blocks = changes.blocks, candidate.changes.blocks
-    return compute_difference(dataset, request, changes.replicas, changes.committed_ids, *blocks)
+    globs = [delivery.allow_repeats for delivery in deliveries] or [()]
+    reverted_id = deliveries[0].reverts if deliveries else None
+    return dataclasses.replace(
+        compute_difference(dataset, request, changes.replicas, changes.committed_ids, *blocks),
+        allowances=create_allowances(globs, candidate.added_ids),
+        reverted_columns=find_reverted_columns(dataset, reverted_id) if reverted_id else {},
+    )
 
 
 def _check_resolved_parent(difference: Difference, has_new_types: bool = False) -> list[Obstacle]:
-    """A request that finds nothing to change cannot undo the commits after its `parent`."""
+    """A request that finds nothing to change cannot undo the commits after its `parent`.
+
+    With a name, it would still take the rows of those commits for its own.
+    """
+    has_changes = difference.added or difference.dropped or difference.renamed or has_new_types
     try:
-        if difference.added or difference.dropped or difference.renamed or has_new_types:
+        if has_changes or difference.request.name:
             backlogs.check_parent(difference.dataset, [difference.request.parent])
     except BacklogError as error:
         return [error.obstacle]
     return []
-
-
-async def _check_later_commits(
-    repository: Repository, deliveries: Sequence[Delivery], difference: Difference
-) -> list[Obstacle]:
-    """Return an obstacle if a glob or a full list would undo a commit after its `previous`.
-
-    Such a commit, as of a scan or a revert, is in no producer's chain.
-    """
-    dataset, undone = difference.dataset, list[str]()
-    previous = dataset.deliveries.get(deliveries[0].previous or "") if deliveries else None
-    if not previous or difference.request.parent or any(item.parent for item in deliveries):
-        return []
-    if previous.snapshot == dataset.latest_snapshot:
-        return []
-    has_full_list = any(item.is_full_list for item in deliveries)
-    if has_full_list or any(item.remove_globs for item in deliveries):
-        first_sequence = dataset.snapshots[previous.snapshot].sequence
-        for record in dataset.snapshots.values() if difference.dropped else ():
-            if record.sequence > first_sequence:
-                new_ids = await repository.load_new_ids(dataset.name, record.sequence)
-                keys = await asyncio.to_thread(
-                    list, filter(new_ids.__contains__, difference.dropped)
-                )
-                undone += (difference.latest[key].path for key in keys)
-    if has_full_list:
-        was_committed = difference.committed_ids.__contains__
-        keys = await asyncio.to_thread(list, filter(was_committed, difference.added))
-        undone += (difference.blocks[key].path for key in keys)
-    return report_examples(
-        "out_of_order",
-        f"Another commit has followed delivery {previous.name!r}, and this one would undo its "
-        "changes to",
-        map(describe_path, undone),
-        f"If that is intended, commit it with --parent {dataset.latest_snapshot}.",
-    )
-
-
-def _check_stated_rows(delivery: Delivery, difference: Difference) -> list[Obstacle]:
-    counts = delivery.row_count, difference.request.expect_rows
-    if delivery.is_full_list and not difference.blocks.row_count and counts == (None, None):
-        message = (
-            "The full list has no rows, as after a failed export. To empty the dataset, state "
-            "that with --expect-rows 0."
-        )
-        return [Obstacle("unexpected_row_count", message)]
-    return check_row_count(difference.blocks, *counts)
 
 
 async def _check_content(

@@ -85,6 +85,8 @@ class Uploads:
         self, request: CommitRequest, maximum_bytes: int = MAXIMUM_DELIVERY_BYTES
     ) -> AsyncIterator[CommitRequest]:
         """Yield `request` with the decoded `delivery_files` among its `deliveries`."""
+        if any(delivery.reverts for delivery in request.deliveries):
+            raise ApiError("invalid_request", "Only `dataset revert` sets a delivery's `reverts`.")
         if not (files := request.delivery_files):
             yield request
             return

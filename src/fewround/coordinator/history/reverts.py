@@ -3,20 +3,20 @@
 import asyncio
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from fewround.coordinator.catalog import resolve_snapshot
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.history.listings import find_parent
-from fewround.datasets.globs import match_globs
-from fewround.datasets.obstacles import report_examples
+from fewround.datasets.disk_changes import DiskChanges
+from fewround.datasets.reverted_blocks import RevertedBlocks
+from fewround.datasets.schema_rule import compare_column_types
 from fewround.errors import abbreviate_names
+from fewround.lru import LruCache
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import Block, get_identity
-from fewround.protocol.commit import Obstacle
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.deliveries import Addition, Delivery
+from fewround.protocol.deliveries import Addition, Delivery, DeliveryRecord
 from fewround.protocol.history import RevertRequest
+from fewround.protocol.schema import ColumnDefinition
 from fewround.store.records import DatasetRecord, HeldBlock
 from fewround.store.repository import Repository
 
@@ -45,15 +45,12 @@ async def create_revert(repository: Repository, name: str, request: RevertReques
 
     def create_delivery() -> Delivery:
         removed, added = snapshot.compare_blocks(parent)
-        if new_name not in dataset.deliveries:
+        if earlier := dataset.deliveries.get(new_name):
+            _check_still_undone(dataset, earlier, latest, removed, added)
+        else:
             _check_plain_files(dataset, [(parent, removed), (snapshot, added)])
             _check_unchanged_since(dataset, snapshot_id, latest, removed, added)
-            if dataset.is_expired(parent_id) and removed:
-                raise ApiError(
-                    "conflict",
-                    f"Snapshot {parent_id}, which precedes {request.delivery!r}, has expired, so "
-                    "its files may be deleted or erased. Commit a delivery that corrects the rows.",
-                )
+            _check_unexpired(dataset, snapshot_id, bool(removed))
         return Delivery(
             dataset=name,
             name=new_name,
@@ -74,56 +71,80 @@ async def create_revert(repository: Repository, name: str, request: RevertReques
     )
 
 
-async def omit_reverted_removals(
-    repository: Repository, dataset: DatasetRecord, deliveries: Sequence[Delivery]
-) -> tuple[list[Delivery], list[Obstacle]]:
-    """Return `deliveries` without the removals by id that a revert has already made.
+async def load_reverts(
+    repository: Repository,
+    cache: LruCache[tuple[str, str], RevertedBlocks],
+    changes: DiskChanges,
+    deliveries: Sequence[Delivery],
+) -> list[RevertedBlocks]:
+    """Return the effective changes of the reverts that may concern `deliveries`."""
+    dataset, reverts = changes.replicas.dataset, []
+    if own := next((item for item in deliveries if item.reverts), None):
+        # An erasure may have expired the snapshot while the revert waited for a holder.
+        _check_unexpired(dataset, own.reverts or "", bool(own.additions))
+        return []
+    records = [  # a revert without changes has the snapshot of an earlier commit
+        record
+        for record in dataset.deliveries.values()
+        if record.reverts
+        and record.committed_at == dataset.snapshots[record.snapshot].summary.committed_at
+    ]
+    snapshot_ids = {record.snapshot for record in records}
+    for record in records:
+        if record.reverts in snapshot_ids:  # it only makes another revert ineffective
+            continue
+        key = dataset.name, record.snapshot
+        if (revert := cache.get_value(key)) is None:
+            parent_id = find_parent(dataset, record.snapshot) or record.snapshot
+            parent = await repository.load_snapshot(dataset.name, parent_id)
+            snapshot = await repository.load_snapshot(dataset.name, record.snapshot)
+            difference = await asyncio.to_thread(snapshot.compare_blocks, parent)
+            cache.put_value(key, revert := RevertedBlocks(record.name, *difference))
+        reverts.append(await asyncio.to_thread(revert.select_effective, changes.blocks))
+    return reverts
 
-    A producer does not know the blocks that a revert has restored. If one of them would stay,
-    `deliveries` do not state whether they replace it, which is an obstacle.
-    """
-    reverts = [record for record in dataset.deliveries.values() if record.reverts]
-    if not (reverts and any(item.removals and not item.reverts for item in deliveries)):
-        return list(deliveries), []
-    latest = await repository.load_snapshot(dataset.name, dataset.latest_snapshot or "")
 
-    def find_absent_ids() -> tuple[set[str], set[str]]:
-        """Return all removed ids, and those that neither `latest` nor an addition has."""
-        removed_ids = {key for item in deliveries for key in item.removals}
-        absent_ids = {key for key in removed_ids if not latest.has_block(key)}
-        for item in deliveries[:-1]:
-            absent_ids.difference_update(addition.block_id for addition in item.additions)
-        return removed_ids, absent_ids
+def find_reverted_columns(
+    dataset: DatasetRecord, snapshot_id: str
+) -> dict[str, ColumnDefinition | None]:
+    """Return the earlier definitions of the columns whose present type `snapshot_id` has set."""
+    ids = find_parent(dataset, snapshot_id), snapshot_id, dataset.latest_snapshot
+    earlier, schema, latest = map(dataset.get_schema, ids)
+    if earlier is None or schema is None or latest is None:
+        return {}
+    names = compare_column_types(earlier, schema).keys() & latest.keys()
+    return {name: earlier.get(name) for name in names - compare_column_types(schema, latest).keys()}
 
-    removed_ids, absent_ids = await asyncio.to_thread(find_absent_ids)
-    globs = [glob for item in deliveries for glob in item.remove_globs]
-    reverted_ids, obstacles = set[str](), list[Obstacle]()
-    for record in reversed(reverts):
-        if reverted_ids == absent_ids:
-            break
-        parent_id = find_parent(dataset, record.snapshot) or record.snapshot
-        parent = await repository.load_snapshot(dataset.name, parent_id)
-        snapshot = await repository.load_snapshot(dataset.name, record.snapshot)
-        dropped, restored = await asyncio.to_thread(snapshot.compare_blocks, parent)
-        if matched_ids := absent_ids.intersection(block.id for block in dropped) - reverted_ids:
-            reverted_ids |= matched_ids
-            obstacles += report_examples(
-                "invalid_change",
-                f"The delivery removes blocks that {record.name!r} has already removed, and does "
-                "not state whether it replaces the blocks which that revert has restored",
-                (
-                    ([block.path], (), f"{block.path} ({block.id})")
-                    for block in restored
-                    if latest.get_block(block.id) and not parent.get_block(block.id)
-                    if not (block.id in removed_ids or match_globs(globs, [block.path]))
-                ),
-                f"Replace its `remove` lines for {abbreviate_names(sorted(matched_ids), 3)} with "
-                'one {"remove": ID} for each restored block that it replaces.',
-            )
-    return [
-        replace(item, removals=tuple(key for key in item.removals if key not in reverted_ids))
-        for item in deliveries
-    ], obstacles
+
+def _check_unexpired(dataset: DatasetRecord, snapshot_id: str, restores_blocks: bool) -> None:
+    parent_id = find_parent(dataset, snapshot_id)
+    if restores_blocks and parent_id and dataset.is_expired(parent_id):
+        raise ApiError(
+            "conflict",
+            f"Snapshot {parent_id}, which precedes snapshot {snapshot_id}, has expired, so its "
+            "files may be deleted or erased. Commit a delivery that corrects the rows.",
+        )
+
+
+def _check_still_undone(
+    dataset: DatasetRecord,
+    revert: DeliveryRecord,
+    latest: Snapshot,
+    removed: list[Block],
+    added: list[Block],
+) -> None:
+    """Raise `ApiError` if a repetition of `revert` would report changes that were undone since."""
+    undoers = {item.reverts: item.snapshot for item in dataset.deliveries.values() if item.reverts}
+    is_undone, snapshot_id = False, revert.snapshot
+    while snapshot_id := undoers.pop(snapshot_id, ""):
+        is_undone = not is_undone
+    added_ids = {block.id for block in added} - {block.id for block in removed}
+    if is_undone or any(map(latest.get_block, added_ids)):
+        raise ApiError(
+            "conflict",
+            f"A later commit has undone {revert.name!r}. To revert the delivery again, give that "
+            "revert another name with --name.",
+        )
 
 
 def _resolve_target(dataset: DatasetRecord, target: str) -> str:

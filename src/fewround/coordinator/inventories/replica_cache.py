@@ -7,11 +7,15 @@ from collections.abc import Mapping, Set
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.path_index import PathIndex
 from fewround.datasets.replicas import ReplicaIndex
+from fewround.datasets.reverted_blocks import RevertedBlocks
+from fewround.lru import LruCache
 from fewround.placement.zones import SingleZoneBlocks, Zones, has_zones
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.datasets import Inventory
 from fewround.store.records import DatasetRecord, HeldBlock
 from fewround.store.repository import Repository
+
+_CACHED_REVERT_BLOCK_COUNT = 2**18
 
 
 class ReplicaCache:
@@ -21,6 +25,10 @@ class ReplicaCache:
         self._changes: dict[str, DiskChanges] = {}
         self._paths: dict[str, PathIndex] = {}
         self._single_zone: dict[str, SingleZoneBlocks] = {}
+        # By dataset and by the snapshot of a revert.
+        self.reverted_blocks = LruCache[tuple[str, str], RevertedBlocks](
+            _CACHED_REVERT_BLOCK_COUNT, lambda item: 1 + len(item.dropped) + len(item.restored)
+        )
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def compare_disks(

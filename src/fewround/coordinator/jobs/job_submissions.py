@@ -113,8 +113,8 @@ class JobSubmissions:
             snapshot_id = catalog.resolve_snapshot(dataset, submission.snapshot)
             if commit := get_commit(submission):
                 # Like a delayed commit request, a resumed job must not undo a later commit.
-                if not commit.deliveries:  # which state their own order
-                    commit = replace(commit, parent=commit.parent or snapshot_id or "none")
+                if not (commit.deliveries or commit.parent):  # which state their own order
+                    commit = replace(commit, parent=snapshot_id or "none", has_default_parent=True)
                 submission, snapshot_id = replace(submission, commit=commit), ""
             status = create_status(submission, snapshot_id, submitter)
             status = replace(status, job_id=early_job_id or status.job_id, model=model)

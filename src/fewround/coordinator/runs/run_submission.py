@@ -10,6 +10,7 @@ from fewround.coordinator.models import decisions, records
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import CommitOutcome, Obstacle, ObstacleCode
 from fewround.protocol.models import MAXIMUM_ATOMIC_MODEL_COUNT, RunRequest, RunTarget
+from fewround.protocol.night_names import has_same_form
 from fewround.store.repository import Repository
 
 
@@ -57,14 +58,17 @@ def find_imported_target(repository: Repository, request: RunRequest) -> RunTarg
 
 def prepare_commit(repository: Repository, request: RunRequest, run_id: str) -> CommitRequest:
     assert request.commit
-    commit = replace(request.commit, request_id=run_id, needs_table_versions=True)
-    if commit.previous or not (request.night or request.previous_night):
+    commit, dataset = request.commit, request.dataset
+    commit = replace(commit, request_id=run_id, needs_table_versions=True, night=request.night)
+    if not (request.night or request.previous_night):
         return commit
-    if committed := repository.find_delivery(request.dataset, commit.name or ""):
+    if committed := repository.find_delivery(dataset, commit.name or ""):
         return replace(commit, previous=committed.previous)
-    previous = _find_night(repository, request.dataset, request.previous_night)
-    if previous and repository.find_delivery(request.dataset, previous.delivery):
-        return replace(commit, previous=previous.delivery)
+    if commit.previous:  # it names a night, whose last delivery may be a correction, as this may be
+        for night in (request.night, commit.previous):
+            last = _find_night(repository, dataset, night)
+            if last and repository.find_delivery(dataset, last.delivery):
+                return replace(commit, previous=last.delivery)
     return commit
 
 
@@ -83,9 +87,14 @@ def check_night(repository: Repository, request: RunRequest) -> CommitOutcome | 
             "rows. Run that night first, or pass --expect-rows or a whole list."
         )
         return create_refusal(repository, dataset.name, "out_of_order", message)
-    if request.night is None:
+    if request.night is None or request.commit.stated_parent:
         return None
-    targets = _list_targets(repository, dataset.name)
+    targets = [  # a commit by hand counts too, if it is named like a night
+        replace(item, night=item.delivery)
+        if not item.night and has_same_form(item.delivery, request.night)
+        else item
+        for item in _list_targets(repository, dataset.name)
+    ]
     if message := decisions.find_night_conflict(targets, request.night, committed) or "":
         return create_refusal(repository, dataset.name, "out_of_order", message)
     return None
@@ -122,10 +131,17 @@ def create_refusal(
 
 
 def _list_targets(repository: Repository, name: str) -> Sequence[RunTarget]:
-    """Return the targets of earlier runs, without imported ones whose snapshot the store lacks."""
-    runs = (run.target for run in records.list_runs(repository, name))
-    targets = [*records.list_dataset_results(repository, name), *runs]
-    return [target for target in targets if target.snapshot in repository.datasets[name].snapshots]
+    """Return the targets of all deliveries, and of imported nights whose snapshot the store has."""
+    dataset = repository.datasets[name]
+    targets = [
+        *records.list_dataset_results(repository, name),
+        *(run.target for run in records.list_runs(repository, name)),
+        *(
+            replace(decisions.create_target(dataset, item.snapshot, item.name), night=item.night)
+            for item in dataset.deliveries.values()
+        ),
+    ]
+    return [target for target in targets if target.snapshot in dataset.snapshots]
 
 
 def _find_night(repository: Repository, dataset: str, night: str | None) -> RunTarget | None:

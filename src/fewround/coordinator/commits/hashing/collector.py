@@ -113,7 +113,7 @@ class HashSampleCollector:
             difference.blocks,
             difference.added,
             difference.dropped,
-            difference.request.allow_repeats,
+            difference.allowances,
         )
         saved = dataset.get_schema(dataset.latest_snapshot)
         checks_kept_types = bool(schema) and (
@@ -197,6 +197,9 @@ class HashSampleCollector:
         state = await self._cache.load_index(name, settings, change.base, row_count)
         request = _create_request(settings, state, row_count)
         identity = "all_columns" if dataset.key_columns else dataset.row_identity
+        is_default = not identity and dataset.require_deliveries
+        if is_default:  # nobody watches such a commit, so its repeats must not choose the identity
+            identity = "all_columns"
         exchanges = HashExchanges(driver, name, options.delay_timeout)
         reachable = ReachableHashSamples(HashExchanges(driver, name, 0.0))
         kept_source = exchanges if options.needs_kept_blocks else reachable
@@ -233,6 +236,8 @@ class HashSampleCollector:
                 merge_entries(new.unindexed),
             )
             chosen, checked = choice, identity
+            if is_default and new.index.runs:
+                chosen = IdentityChoice("all_columns", 0.0)
             if not identity and new.index.runs:
                 chosen = choose_row_identity(new.index)
                 checked = None if chosen.repeated_share else chosen.identity
