@@ -262,14 +262,10 @@ def test_vacuum_keeps_the_snapshot_of_a_waiting_run(cluster, operator):
     ]
     assert client.vacuum_dataset(DATASET, 1, expire_results=True)["expired"] == []
     cluster.recover()
-    wait_until(
-        lambda: (
-            not client.get_status()["jobs"]
-            and len(client.vacuum_dataset(DATASET, 1, expire_results=True, dry_run=True)["expired"])
-            == len(runs) - 1
-        )
-    )
-    wait_until(lambda: client._send_request("GET", f"/v1/runs/{runs[-1]['run_id']}")["results"])
+    for run in runs:
+        path = f"/v1/runs/{run['run_id']}?wait=10"
+        wait_until(lambda path=path: client._send_request("GET", path)["status"] == "finished")
+    assert len(client.vacuum_dataset(DATASET, 1, expire_results=True)["expired"]) == 2
     client.delete_model("frequency")
 
 
