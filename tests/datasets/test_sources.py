@@ -202,3 +202,9 @@ def test_waiting_revert_restores_no_expired_file(create_consumer):
     with pytest.raises(ApiError, match="has expired"):
         consumer.commit_request(request)
     assert consumer.list_files() == nights[1].after
+
+
+def test_delivery_cannot_take_the_name_of_a_snapshot(create_consumer):
+    first, second = create_nights(0, 2)
+    consumer = create_consumer("scan", [first])
+    assert consumer.commit_nights(second, name=consumer.outcome.snapshot) == "conflicting_delivery"

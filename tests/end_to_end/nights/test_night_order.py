@@ -5,6 +5,7 @@ import shutil
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
+from tests.coordinator.processes import send_request
 from tests.support.cluster import run_cluster
 from tests.support.nights import ROW_COUNT, Nights, count_rows
 from tests.support.runs import create_rows
@@ -270,3 +271,5 @@ def test_delayed_night_is_refused_after_any_later_night(nights, later):
     else:
         nights.commit_files(*options, *["--name=3"] * bool(later))
     assert "sorts before" in nights.run_night(2, listed=[1], model="a", exit_code=3)
+    labels = f'{{cause="refused_commit",dataset="{nights.dataset}"}} 1.0'
+    assert labels.encode() in send_request(nights.cluster, "/metrics")[1]

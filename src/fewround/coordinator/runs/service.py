@@ -15,6 +15,7 @@ import structlog
 from msgspec.structs import replace
 
 from fewround.coordinator.access.tokens import Submitter
+from fewround.coordinator.commits.steps import report_outcome
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.jobs.job_submissions import RunCommit
 from fewround.coordinator.jobs.service import CreateTask, JobService
@@ -170,7 +171,8 @@ class RunService:
         if self._find_run(run_id):  # a retransmission
             return self.get_status(run_id)
         repository = self._repository
-        outcome = run_submission.check_night(repository, request)
+        if outcome := run_submission.check_night(repository, request):
+            await report_outcome(repository, outcome, submitter.name)
         target = None if outcome else run_submission.find_imported_target(repository, request)
         if not (outcome or target):
             outcome = await self._commit_delivery(run_id, request, submitter, early_jobs)
