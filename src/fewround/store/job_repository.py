@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -264,12 +264,14 @@ class JobRepository(RecordRepository):
             raise
 
     @serialize_write
-    async def delete_job(self, job_id: str) -> None:
+    async def delete_job(self, job_id: str, check: Callable[[], None] = lambda: None) -> None:
         """Delete a job, and its assignment log unless another uses it, even in a full store.
 
         Its recent `request_id` leaves a receipt, so that a delayed submission starts no other job.
+        An error of `check` prevents the deletion.
         """
         status = self._jobs[job_id]
+        check()
         log_id, receipt_ids = status.assignment_log, []
         if status.request_id and status.submitted_at > time.time() - RECEIPT_SECONDS:
             receipt_ids.append(compute_receipt_id(status.submitter, status.request_id))

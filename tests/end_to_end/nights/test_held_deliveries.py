@@ -475,3 +475,12 @@ def test_import_does_not_publish_a_held_result_that_was_fitted_again(portfolio, 
     assert (result["status"], result["job_id"]) == ("held", job_id)
     portfolio.create_model("b")
     assert portfolio.client.import_nights(portfolio.get_name("b"), path.parent)[0]["hold"]
+
+
+def test_restored_files_stop_a_model_that_was_published_without_them(portfolio, held_job_id):
+    portfolio.client.revert_delivery(portfolio.dataset, "2")
+    portfolio.create_model("b", max_delivery_ratio=1e6)
+    portfolio.run("--snapshot", "latest")
+    portfolio.client.revert_delivery(portfolio.dataset, "revert-2")
+    results = portfolio.run_delivery("3", create_later_rows(3), exit_code=3)
+    assert [list_held_names(results[model]) for model in "ab"] == [["2"], ["2"]]

@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from fewround import DeliveryWriter
 from tests.support.cluster import run_cluster, wait_until
 from tests.support.nights import ROW_COUNT, Nights
 from tests.support.runs import Portfolio, assert_is_pooled_fit, create_rows
@@ -225,3 +226,21 @@ def test_recovery_orders_results_without_names_by_time(restorable):
     assert [result["job_id"] for result in reversed(results)][1:] == job_ids
     portfolio.deliver("8", create_rows(8))
     portfolio.run()
+
+
+def test_backlog_without_a_net_change_ends_no_hold(restorable):
+    portfolio, rows = restorable, create_rows(2, 20_000, 0.7)
+    portfolio.run_delivery("2", rows, exit_code=3)
+    [path] = portfolio.root.glob("2/*")
+    content, paths = path.read_bytes(), [portfolio.deliver("3", remove=["2"])]
+    (portfolio.directory / "copy").write_bytes(content)
+    with DeliveryWriter(portfolio.root, portfolio.dataset, "4", previous="3") as writer:
+        writer.add_file(f"2/{path.name}", portfolio.directory / "copy")
+    portfolio.previous = "4"
+    paths += [writer.path, portfolio.deliver("5")]
+    outcome = portfolio.client.commit_dataset(portfolio.dataset, delivery=paths)
+    assert outcome["status"] == "unchanged"
+    portfolio.cluster.restart("coordinator-1")
+    portfolio.cluster.recover()
+    result = portfolio.run_delivery("6", create_rows(6, 80_000), exit_code=3)["a"]
+    assert "within its limits" in result["message"]

@@ -354,3 +354,18 @@ def test_invalid_requests_change_nothing(portfolio):
         assert expected in portfolio.cluster.run_command(*words, exit_code=exit_code).stderr
     assert portfolio.client.get_dataset(dataset)["row_count"] == ROW_COUNT
     assert portfolio.create_model("a")["version"] == 1
+
+
+@pytest.mark.parametrize("fault", ["damage", "design"])
+def test_damaged_file_or_another_design_is_not_the_published_result(portfolio, fault):
+    formula, path = "claims ~ cr(age, df=4)", portfolio.get_path("2", "c")
+    portfolio.create_model("c", formula)
+    portfolio.run_delivery("2", create_rows(2).eval("age = age + 30"), models=["c"])
+    if fault == "damage":
+        path.write_bytes(path.read_bytes().replace(b'"estimate":-0.', b'"estimate":-1.', 1))
+    else:
+        approved = portfolio.client.fit(portfolio.dataset, formula, snapshot="1")
+        portfolio.client.delete_model(portfolio.get_name("c"))
+        portfolio.create_model("c", formula, design_from=approved)
+    words = portfolio.list_words("--snapshot", "2", models=["c"])
+    assert "not the published" in portfolio.cluster.run_command(*words, exit_code=1).stderr

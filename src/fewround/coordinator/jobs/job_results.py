@@ -103,12 +103,16 @@ class JobResults:
         job_id = status.job_id
         if status.status not in FINAL_STATES:
             raise ApiError("conflict", f"Job {job_id} has not finished. Cancel it first.")
-        if model := records.index_retained_jobs(self._repository).get(job_id):
-            raise ApiError(
-                "conflict",
-                f"Job {job_id} has a result that model {model!r} keeps. To free its space, shorten "
-                f"the model's history with `fewround model update {model} --keep N`.",
-            )
+
+        def check_unused() -> None:
+            if model := records.index_retained_jobs(self._repository).get(job_id):
+                raise ApiError(
+                    "conflict",
+                    f"Job {job_id} has a result that model {model!r} keeps. To free its space, "
+                    f"shorten the model's history with `fewround model update {model} --keep N`.",
+                )
+
+        check_unused()
         async with self._assignment_lock.acquire(status.kind):
             log_id = self._assignment_logs.get(status.dataset, ("",))[0]
             users = (job for job in self._repository.jobs.values() if job.assignment_log == log_id)
@@ -116,7 +120,7 @@ class JobResults:
                 del self._assignment_logs[status.dataset]  # the log is deleted with the job
             audit = audit_job_event(event, status, submitter.name, job_submitter=status.submitter)
             with suppress(KeyError), audit:  # `KeyError` if a concurrent request deleted it
-                await self._repository.delete_job(job_id)
+                await self._repository.delete_job(job_id, check_unused)  # a run may be new
 
     def begin_assignment_log(self, dataset: str, head: LogHead) -> None:
         """`head` is a result of `prepare_log`. It is ignored if a job has begun a log."""

@@ -37,6 +37,7 @@ _IMPORTED_SEQUENCE = -2  # of a night that is no delivery, and of a snapshot tha
 # A result whose commit a restore has lost follows the deliveries of the last snapshot before its
 # job. This plus the job's time in milliseconds is its sequence among those.
 LOST_SEQUENCE = 2**48
+_LARGE_RESULT_BYTES = 4 * 2**20
 _MAXIMUM_MESSAGE_LENGTH = 2000  # every result stays in memory; its job has the whole message
 
 
@@ -50,6 +51,11 @@ class FitPlan(NamedTuple):
     @property
     def has_limits(self) -> bool:
         return self.previous is not None and self.model.has_limits
+
+    @property
+    def is_large(self) -> bool:
+        """Whether the job's submission may take a considerable share of the quota."""
+        return self.previous is not None and self.previous.byte_count > _LARGE_RESULT_BYTES
 
 
 def compute_order(target: RunTarget) -> tuple[Any, ...]:

@@ -17,7 +17,6 @@ import xxhash
 from msgspec.structs import replace
 
 from fewround.protocol.models import Change, HoldRecord, ModelRecord, ModelResult, RunTarget
-from fewround.store.records import DatasetRecord
 
 
 class Step(NamedTuple):
@@ -99,18 +98,19 @@ def is_suspended(hold: HoldRecord, holder: ModelRecord | None) -> bool:
 def is_applicable(
     hold: HoldRecord,
     model: ModelRecord,
-    previous: ModelResult | None,
     target: RunTarget,
-    dataset: DatasetRecord,
+    passed_holds: Collection[HoldRecord] | None,
 ) -> bool:
-    """Return whether `hold`, which covers `target`, stops a result that follows `previous`."""
+    """Return whether `hold`, which covers `target`, stops the result of `model`.
+
+    `passed_holds` cover the model's previous result. None stands for a first fit, without limits.
+    """
     if hold.model == model.name:
         return True
-    if previous is None or not model.has_limits:
+    if passed_holds is None or not model.has_limits:
         return model.has_limits
     is_judged_now = target.snapshot in (hold.change.snapshot, hold.result_snapshot)
-    has_passed = dataset.snapshots[hold.change.snapshot].sequence <= previous.position[0]
-    return not (is_judged_now or has_passed)
+    return not (is_judged_now or hold in passed_holds)
 
 
 def apply_results(

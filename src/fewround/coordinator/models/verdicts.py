@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fewround.coordinator.models import causes, decisions, holds, records
 from fewround.coordinator.models.decisions import FitPlan
 from fewround.coordinator.models.lineage import Lineage
-from fewround.protocol.models import Hold, ModelResult, RunTarget
+from fewround.protocol.models import Hold, HoldRecord, ModelResult, RunTarget
 from fewround.protocol.results import RefitChanges
 from fewround.store.repository import Repository
 
@@ -50,13 +50,16 @@ async def judge_fit(
         hold = replace(hold, earlier_digests=dict.fromkeys(found.possible, digest))
     hold = replace(hold, deliveries={**stated_causes, **found.proven, **found.possible})
     covering = await lineage.list_holds(dataset.name, target.snapshot)
+    passed = None if plan.previous is None else set[HoldRecord]()
+    if covering and previous in dataset.snapshots:
+        passed = set(await lineage.list_holds(dataset.name, previous))
     effective = [
         item
         for item in covering
         if not holds.is_suspended(
             item, model if item.model == model.name else records.find_model(repository, item.model)
         )
-        and holds.is_applicable(item, model, plan.previous, target, dataset)
+        and holds.is_applicable(item, model, target, passed)
     ]
     result = decisions.judge_result(plan, target, changes, effective, hold, dataset)
     own = (item.change.delivery for item in covering if item.model == model.name)

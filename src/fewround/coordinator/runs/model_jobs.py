@@ -1,7 +1,7 @@
 """The job of one model in a run: its turn among the dataset's runs, its submission and its fit."""
 
 import asyncio
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -25,7 +25,6 @@ from fewround.store.interface import LeadershipLostError, StoreUnavailableError
 from fewround.store.repository import Repository
 
 _DELAY_CHECK_SECONDS = 0.25
-_LARGE_RESULT_BYTES = 2**20  # the refits of larger ones are decoded and submitted one at a time
 _LEADERSHIP_CODES = ("not_leader", "store_behind", "starting")
 
 
@@ -45,6 +44,7 @@ class ModelJobs:
         self._active_runs = active_runs
         self._check_serving = check_serving
         self._quota_lock = asyncio.Lock()  # only its holder waits for a share of the quota
+        self._submissions: set[asyncio.Future[None]] = set()  # these may have a share already
 
     async def fit_model(self, run: ActiveRun, name: str) -> None:
         """Give the model's fit to the publisher, and fit it again if the publisher discards it."""
@@ -197,7 +197,7 @@ class ModelJobs:
 
     async def _submit_within_quota(self, run: ActiveRun, plan: FitPlan) -> JobStatus:
         """Return the job of `plan`. While the jobs of runs fill the quota, wait for one of them."""
-        if not (plan.previous and plan.previous.byte_count > _LARGE_RESULT_BYTES):
+        if not plan.is_large:  # large ones are decoded one at a time
             with suppress(_QuotaError):
                 return await self._submit_job(run, plan)
         async with self._quota_lock:
@@ -205,8 +205,8 @@ class ModelJobs:
                 try:
                     return await self._submit_job(run, plan)
                 except _QuotaError as error:
-                    tasks = error.tasks
-                await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                    futures = error.futures
+                await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
 
     async def _submit_job(self, run: ActiveRun, plan: FitPlan) -> JobStatus:
         """Return the job of `plan`. An earlier one runs again only after a passing failure."""
@@ -221,12 +221,17 @@ class ModelJobs:
         key = decisions.compute_job_key(plan, record.target, run.stale_job_ids.get(name))
         submission = replace(submission, idempotency_key=key, request_id=record.run_id)
         submitter = Submitter(record.submitter, record.submitter_role)
+        self._submissions.add(has_ended := asyncio.get_running_loop().create_future())
         try:
             job = await self._jobs.submit_job(submission, submitter, name, early_job_id)
         except ApiError as error:
-            if error.code == "too_many_jobs" and (tasks := self._jobs.list_run_tasks()):
-                raise _QuotaError(tasks) from None
+            others = [*self._jobs.list_run_tasks(), *self._submissions - {has_ended}]
+            if error.code == "too_many_jobs" and others:
+                raise _QuotaError(others) from None
             raise
+        finally:
+            self._submissions.remove(has_ended)
+            has_ended.set_result(None)
         if early:  # it has no effect on a job that was accepted
             self._jobs.discard_early_job(early.job_id)
         return job
@@ -239,10 +244,10 @@ class ModelJobs:
 
 
 class _QuotaError(Exception):
-    """The quota of unfinished jobs is full, and the end of any of `tasks` frees some of it."""
+    """The quota of unfinished jobs is full, and the end of any of `futures` may free some of it."""
 
-    def __init__(self, tasks: list[asyncio.Task[None]]) -> None:
-        self.tasks = tasks
+    def __init__(self, futures: Sequence[asyncio.Future[None]]) -> None:
+        self.futures = futures
 
 
 def _verify_fit(plan: FitPlan, job_id: str, content: bytes) -> VerifiedFit | str:

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from fewround.coordinator.access.tokens import Submitter
 from fewround.coordinator.commits.steps import report_outcome
+from fewround.coordinator.commits.transaction import load_committed_outcome
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.jobs.job_submissions import RunCommit
 from fewround.coordinator.jobs.service import CreateTask, JobService
@@ -78,12 +79,14 @@ class RunService:
         finally:
             self._submitted.remove(entry)
 
+    def _list_unfinished_ids(self, dataset: str) -> set[str]:
+        """Return those of the dataset's runs, including the ones that have yet to commit."""
+        ids = {key for key, run in self._active.items() if run.record.request.dataset == dataset}
+        return ids | {key for key, name in self._submitted if name == dataset}
+
     def _check_run_count(self, run_id: str, dataset: str) -> None:
         """Refuse a run before its commit. One that has been admitted is not refused afterwards."""
-        run_ids = {
-            key for key, run in self._active.items() if run.record.request.dataset == dataset
-        }
-        run_ids.update(key for key, name in self._submitted if name == dataset)
+        run_ids = self._list_unfinished_ids(dataset)
         is_repeated = run_id in run_ids or self._find_run(run_id)
         if len(run_ids) >= MAXIMUM_UNFINISHED_RUN_COUNT and not is_repeated:
             raise ApiError(
@@ -168,9 +171,10 @@ class RunService:
         submitter: Submitter,
         early_jobs: dict[str, EarlyJob],
     ) -> RunStatus:
-        if self._find_run(run_id):  # a retransmission
-            return self.get_status(run_id)
         repository = self._repository
+        if self._find_run(run_id):  # a retransmission
+            outcome = await load_committed_outcome(repository, request.dataset, run_id)
+            return replace(self.get_status(run_id), commit=outcome)
         if outcome := run_submission.check_night(repository, request):
             await report_outcome(repository, outcome, submitter.name)
         target = None if outcome else run_submission.find_imported_target(repository, request)
@@ -218,7 +222,9 @@ class RunService:
             return self._create_write(run_id, request, submitter, early_jobs, target)
 
         is_backlog = len({delivery.name for delivery in commit.deliveries}) > 1
-        plans = [] if is_backlog else self._plan_early_jobs(request)
+        # Behind another run, early jobs would be discarded, and meanwhile take its quota.
+        is_alone = self._list_unfinished_ids(request.dataset) == {run_id}
+        plans = self._plan_early_jobs(request) if is_alone and not is_backlog else []
         starts = [asyncio.create_task(start_job(plan)) for plan in plans]
         try:
             with extend_commit(create_write):
@@ -239,7 +245,8 @@ class RunService:
             previous = decisions.find_previous_result(records.list_results(self._repository, name))
             if previous and previous.snapshot == latest:
                 model = records.get_model(self._repository, name)
-                plans.append(decisions.plan_fit(model, previous, request.new_fit))
+                plan = decisions.plan_fit(model, previous, request.new_fit)
+                plans += [] if plan.is_large else [plan]
             if len(plans) == _MAXIMUM_EARLY_JOB_COUNT:
                 break
         return plans

@@ -1,0 +1,70 @@
+"""How the models of runs wait, with a real store and no network."""
+
+import asyncio
+from unittest.mock import Mock
+
+from msgspec.structs import replace
+
+from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER
+from fewround.coordinator.jobs import job_submissions
+from fewround.coordinator.models import records
+from fewround.coordinator.runs import model_jobs
+from fewround.errors import RefusalError
+from fewround.protocol.models import RunRequest
+from fewround.store.sqlite import SqliteStore
+from tests.coordinator.models.test_decisions import MODEL
+from tests.support.leaders import commit_files, run_leader, wait_until
+from tests.support.stores import run_in_event_loop
+
+MODEL_COUNT = 5
+
+
+async def prepare_models(leader):
+    """Return the event at which every job ends in a refusal."""
+    may_end = asyncio.Event()
+
+    async def refuse_job(*_):
+        await may_end.wait()
+        raise RefusalError("null_value", "x has nulls.")
+
+    leader.jobs._execute_job = refuse_job
+    for index in range(MODEL_COUNT):
+        await records.save_model(leader.repository, replace(MODEL, name=f"m{index}", id=str(index)))
+    return may_end
+
+
+def submit_run(leader):
+    request = RunRequest(dataset="claims", snapshot="latest")
+    return leader.runs.submit_run(request, UNNAMED_SUBMITTER)
+
+
+async def list_statuses(leader, run):
+    return [item.status for item in (await leader.runs.wait_for_run(run.run_id, 60)).results]
+
+
+@run_in_event_loop
+async def test_run_waits_for_the_quota_that_its_jobs_fill(tmp_path, monkeypatch):
+    monkeypatch.setattr(job_submissions, "MAXIMUM_UNFINISHED_JOB_COUNT", 2)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        may_end = await prepare_models(leader)
+        run = await submit_run(leader)
+        await wait_until(lambda: len(leader.jobs.active) == 2)
+        may_end.set()
+        assert await list_statuses(leader, run) == ["refused"] * MODEL_COUNT
+
+
+@run_in_event_loop
+async def test_waiting_models_do_not_poll(tmp_path, monkeypatch):
+    monkeypatch.setattr(model_jobs, "_DELAY_CHECK_SECONDS", 0.001)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        may_end = await prepare_models(leader)
+        await submit_run(leader)
+        await commit_files(leader.repository, "a", "b")
+        run = await submit_run(leader)
+        waiting = leader.runs._active[run.run_id].awaited_runs
+        await wait_until(lambda: len(leader.jobs.active) == len(waiting) == MODEL_COUNT)
+        monkeypatch.setattr(records, "list_results", spy := Mock(wraps=records.list_results))
+        await asyncio.sleep(0.3)
+        assert spy.call_count == 0
+        may_end.set()
+        assert await list_statuses(leader, run) == ["refused"] * MODEL_COUNT
