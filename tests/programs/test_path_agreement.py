@@ -4,6 +4,8 @@
 """
 
 import os
+from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -17,12 +19,12 @@ from fewround.passes.segment_hints import create_design_hints
 from fewround.programs.binding.binding import bind_design
 from fewround.programs.fit import fit_model
 from fewround.programs.refit.changes import Bounds
-from fewround.programs.refit.refit import refit_model
+from fewround.programs.refit.refit import compare_fit, refit_model
 from fewround.protocol.datasets import Block
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from fewround.segments.format import SegmentHints
 from tests.support.designs import bind_tables, create_working_matrix
-from tests.support.dirty_books import SPARSE_NAMES, draw_case
+from tests.support.dirty_books import MISSING_TERM, SPARSE_NAMES, draw_case
 from tests.support.fits import complete_document
 from tests.support.oracle import evaluate_family, maximize_likelihood
 from tests.support.refits import load_saved_fit
@@ -68,6 +70,8 @@ def fit_reference(case, design):
         "estimates": transform @ estimate,
         "errors": np.sqrt(np.diag(transform @ covariance @ transform.T)),
         "deviance": deviance,
+        "predictor": predictor,
+        "weighted_means": weights * means,
         "null_deviance": maximize(np.ones((len(rows), 1)))[1][3],
         "actual_over_expected": weights @ response / (weights @ means),
     }
@@ -110,7 +114,25 @@ def run_job(program, sources, segments, directory):
     return complete_document(run_program(answer_types(program, [source]), [source]))
 
 
-def check_case(seed, directory, monkeypatch):
+def check_model_update(case, reference, run):
+    """The earlier model differs only in the level of the null rows, and has the same names."""
+    fits, old_term = [], MISSING_TERM.replace("web", "agent")
+    for term in old_term, MISSING_TERM:
+        formula = case.options["formula"].replace(MISSING_TERM, "sales")
+        model = ModelSpecification(**case.options | {"formula": formula}, terms={"sales": term})
+        program = fit_model(model, FitOptions())
+        if fits:
+            program = compare_fit(program, load_saved_fit(fits[0]), [], Bounds(1.0))
+        fits.append(run(program))
+    old_case = replace(case, terms=case.terms.replace(MISSING_TERM, old_term))
+    earlier = fit_reference(old_case, bind_terms(old_case, case.rows))
+    squares = np.square(reference["predictor"] - earlier["predictor"])
+    expected = np.sqrt(np.average(squares, weights=reference["weighted_means"]))
+    assert fits[1]["changes"]["limits"][1]["value"] == pytest.approx(expected, rel=0.01, abs=1e-3)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_every_path_matches_the_reference(seed, tmp_path, monkeypatch):
     case, generator = draw_case(seed), np.random.default_rng([seed, 1])
     monkeypatch.setattr(plan, "MINIMUM_FUSED_SLOT_COUNT", generator.choice([0, 0, 0, np.inf]))
     print(case.options)
@@ -126,10 +148,10 @@ def check_case(seed, directory, monkeypatch):
     assert_matches_reference(frame_fit.document, reference, "frame")
     rate_changes = []
     for path, items in ("files", []), ("segments", segments):
-        fit = run_job(fit_model(model, FitOptions()), sources, items, directory / path)
+        fit = run_job(fit_model(model, FitOptions()), sources, items, tmp_path / path)
         assert_matches_reference(fit, reference, path)
         try:  # the segments then have a source that the job lacks
-            fit = run_job(fit_model(model, FitOptions()), sources[:-1], items, directory / path)
+            fit = run_job(fit_model(model, FitOptions()), sources[:-1], items, tmp_path / path)
         except RefusalError:
             rate_changes.append(None)
             continue
@@ -138,13 +160,11 @@ def check_case(seed, directory, monkeypatch):
         blocks = [Block(sources[-1].block_id, "new.parquet", sources[-1].row_count)]
         for new_blocks in blocks, []:  # the second refit finds the stored sums of the first
             program = refit_model(load_saved_fit(fit), new_blocks, Bounds(1.0))
-            fit = run_job(program, sources, items, directory / path)
+            fit = run_job(program, sources, items, tmp_path / path)
             assert_matches_reference(fit, refit_reference, f"refit of {path}")
             if new_blocks:
                 rate_changes.append([item["value"] for item in fit["changes"]["limits"]])
+    if MISSING_TERM in case.terms and options.get("family") not in ("gaussian", "binomial"):
+        run = partial(run_job, sources=sources, segments=segments, directory=tmp_path / "update")
+        check_model_update(case, reference, run)
     assert rate_changes[1] == pytest.approx(rate_changes[0], rel=0.01, abs=1e-3)
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_every_path_matches_the_reference(seed, tmp_path, monkeypatch):
-    check_case(seed, tmp_path, monkeypatch)

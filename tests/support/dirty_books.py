@@ -97,11 +97,12 @@ RESPONSES = [
         Role("is_settled", lambda rows: rows.is_settled),
     ),
 ]
+MISSING_TERM = "C(channel, missing='web')"
 TERMS = [
     "C(region)",
     "C(region) + C(fuel)",
     "C(fuel) * age",
-    "C(channel, missing='web')",
+    MISSING_TERM,
     "C(year)",
     "month",
     "age + I(age ** 2)",
