@@ -12,19 +12,30 @@ import pyarrow as pa
 import pytest
 
 import fewround
+from fewround.columns.construction import create_dictionary_column
 from fewround.errors import RefusalError
 from fewround.kernels.fused import plan
+from fewround.model.design import encoding
 from fewround.model.design.design import get_coefficient_transform
+from fewround.passes.pilot.sampling import Sampling
 from fewround.passes.segment_hints import create_design_hints
 from fewround.programs.binding.binding import bind_design
 from fewround.programs.fit import fit_model
+from fewround.programs.pilot import sampling_interval
 from fewround.programs.refit.changes import Bounds
 from fewround.programs.refit.refit import compare_fit, refit_model
 from fewround.protocol.datasets import Block
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from fewround.segments.format import SegmentHints
 from tests.support.designs import bind_tables, create_working_matrix
-from tests.support.dirty_books import MISSING_TERM, SPARSE_NAMES, draw_case
+from tests.support.dirty_books import (
+    EXCLUSIONS,
+    LOWEST,
+    MISSING_TERM,
+    RESPONSES,
+    SPARSE_NAMES,
+    draw_case,
+)
 from tests.support.fits import complete_document
 from tests.support.oracle import evaluate_family, maximize_likelihood
 from tests.support.refits import load_saved_fit
@@ -33,6 +44,26 @@ from tests.support.segment_sources import SegmentedSource
 from tests.support.segments import build_source_segment
 
 SEEDS = range(*map(int, os.environ.get("FEWROUND_AGREEMENT_SEEDS", "0:24").split(":")))
+
+ROBUST, CANCELLED = {"response": {"covariance": "robust"}}, {"where": "cancelled == 0"}
+KNOWN_CASES = {
+    "null in excluded rows": CANCELLED | {"faults": {"age": None}},
+    "zero in excluded rows": CANCELLED | {"faults": {"mileage": 0.0}, "terms": "log(mileage)"},
+    "overridden exposure": {"exposure": "fillna(manual_exposure, exposure)"},
+    "overridden response": {"response": RESPONSES[6], "terms": "C(region, fallback='a') + age"},
+    "null response in a small part": {"response": RESPONSES[-1]},
+    "sentinel": {"where": "grade >= 1", "faults": {"slope": LOWEST}, "terms": "cr(slope, df=3)"},
+    "tied knots": {"terms": "bs(log(value), df=7, degree=1)"},
+    "steps": {"terms": "bs(log(value), df=4, degree=0)"},
+    "logarithm of zero": {"terms": "I(1 / log(doors * mileage / 2))"},
+    "large offset": {"offset": "-0.31 * year"},
+    "large offset and effects": {"offset": "-0.31 * build_year", "terms": "0 + C(year)"},
+    "doubled offset": ROBUST | {"offset": "-0.15 * year"},
+    "squared exposure": ROBUST | {"exposure": "exposure * exp(-0.2 * year)"},
+    "unsigned amount": {"response": RESPONSES[-2]},
+    "NaN in an unused column": {"where": "grade >= 1", "faults": {"score": np.nan}},
+    "missing label": {"terms": MISSING_TERM},
+}
 
 
 def bind_terms(case, rows, frozen=None):
@@ -95,6 +126,18 @@ def assert_matches_reference(fit, reference, path):
         assert fit[name] == pytest.approx(reference[name], rel=tolerance, abs=margin), (path, name)
 
 
+def create_sources(tables, has_dictionaries):
+    """With `has_dictionaries`, integers have the form in which Parquet's decoder returns them."""
+    sources = [create_source(table, f"month-{index}") for index, table in enumerate(tables)]
+    for source, table in zip(sources, tables, strict=True) if has_dictionaries else ():
+        for name, array in zip(table.column_names, table.columns, strict=True):
+            if pa.types.is_integer(array.type) and not array.null_count:
+                dictionary, indices = np.unique(array.to_numpy(), return_inverse=True)
+                column = create_dictionary_column("integer", indices.astype("u4"), dictionary, None)
+                source._columns[name, 0] = column
+    return sources
+
+
 def draw_segments(generator, case, sources):
     """Return segments with the roles of a first commit, of the model, or of many responses."""
     hints = [SegmentHints(), SegmentHints(response_names=SPARSE_NAMES), None][generator.integers(3)]
@@ -131,40 +174,67 @@ def check_model_update(case, reference, run):
     assert fits[1]["changes"]["limits"][1]["value"] == pytest.approx(expected, rel=0.01, abs=1e-3)
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_every_path_matches_the_reference(seed, tmp_path, monkeypatch):
-    case, generator = draw_case(seed), np.random.default_rng([seed, 1])
-    monkeypatch.setattr(plan, "MINIMUM_FUSED_SLOT_COUNT", generator.choice([0, 0, 0, np.inf]))
-    print(case.options)
-    model, options = ModelSpecification(**case.options), dict(case.options)
-    sources = [create_source(table, f"month-{index}") for index, table in enumerate(case.tables)]
-    try:  # a refusal of the clean rows, as for a band without a claim, needs no comparison
-        fewround.fit(case.rows, **options)
-    except RefusalError as error:
-        pytest.skip(error.reason.code)
+def sample_like_billions_of_rows(monkeypatch):
+    sizes = {"interval": 8, "minimum_row_count": 1024}
+    monkeypatch.setattr(sampling_interval, "Sampling", lambda **x: Sampling(**x | sizes))
+    monkeypatch.setattr(sampling_interval, "_MINIMUM_EXACT_SCORE_ROW_COUNT", 0)
+    monkeypatch.setattr(encoding, "_MINIMUM_DEFERRED_ROW_COUNT", 0)
+
+
+def check_paths(case, sources, segments, tmp_path):
+    model, options = ModelSpecification(**case.options), case.options
     reference = fit_reference(case, bind_terms(case, case.rows))
-    segments = draw_segments(generator, case, sources)
     frame_fit = fewround.fit(pa.concat_tables(case.tables), **options)
     assert_matches_reference(frame_fit.document, reference, "frame")
-    rate_changes = []
+    rate_changes, old_count = [], 2 if len(sources) > 4 else len(sources) - 1
     for path, items in ("files", []), ("segments", segments):
         fit = run_job(fit_model(model, FitOptions()), sources, items, tmp_path / path)
         assert_matches_reference(fit, reference, path)
-        try:  # the segments then have a source that the job lacks
-            fit = run_job(fit_model(model, FitOptions()), sources[:-1], items, tmp_path / path)
+        try:  # the segments then have sources that the job lacks
+            fit = run_job(
+                fit_model(model, FitOptions()), sources[:old_count], items, tmp_path / path
+            )
         except RefusalError:
-            rate_changes.append(None)
+            rate_changes.append([])
             continue
-        earlier = bind_terms(case, case.rows[case.rows.month < len(sources) - 1])  # for its knots
+        earlier = bind_terms(case, case.rows[case.rows.month < old_count])  # for its knots
         refit_reference = fit_reference(case, bind_terms(case, case.rows, earlier))
-        blocks = [Block(sources[-1].block_id, "new.parquet", sources[-1].row_count)]
+        blocks = [Block(x.block_id, x.block_id, x.row_count) for x in sources[old_count:]]
         for new_blocks in blocks, []:  # the second refit finds the stored sums of the first
             program = refit_model(load_saved_fit(fit), new_blocks, Bounds(1.0))
             fit = run_job(program, sources, items, tmp_path / path)
             assert_matches_reference(fit, refit_reference, f"refit of {path}")
             if new_blocks:
-                rate_changes.append([item["value"] for item in fit["changes"]["limits"]])
+                changes = fit["changes"]
+                totals = [changes["new_blocks"][x] for x in ("actual", "expected", "part_ratio")]
+                rate_changes.append([*(item["value"] for item in changes["limits"]), *totals])
     if MISSING_TERM in case.terms and options.get("family") not in ("gaussian", "binomial"):
         run = partial(run_job, sources=sources, segments=segments, directory=tmp_path / "update")
         check_model_update(case, reference, run)
     assert rate_changes[1] == pytest.approx(rate_changes[0], rel=0.01, abs=1e-3)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_every_path_matches_the_reference(seed, tmp_path, monkeypatch):
+    case, generator = draw_case(seed), np.random.default_rng([seed, 1])
+    monkeypatch.setattr(plan, "MINIMUM_FUSED_SLOT_COUNT", generator.choice([0, 0, 0, np.inf]))
+    if generator.random() < 0.5:
+        sample_like_billions_of_rows(monkeypatch)
+    print(case.options)
+    try:  # a refusal of the clean rows, as for a band without a claim, needs no comparison
+        fewround.fit(case.rows, **case.options)
+    except RefusalError as error:
+        pytest.skip(error.reason.code)
+    sources = create_sources(case.tables, generator.random() < 0.5)
+    check_paths(case, sources, draw_segments(generator, case, sources), tmp_path)
+
+
+@pytest.mark.parametrize("name", KNOWN_CASES)
+def test_case_that_once_disagreed(name, tmp_path, monkeypatch):
+    defaults = {"response": RESPONSES[0], "where": EXCLUSIONS[0], "terms": "C(region) + age"}
+    defaults |= {"exposure": "exposure", "offset": None, "weights": None}
+    case = draw_case(0, **defaults | KNOWN_CASES[name])
+    monkeypatch.setattr(plan, "MINIMUM_FUSED_SLOT_COUNT", np.inf if "small part" in name else 0)
+    sample_like_billions_of_rows(monkeypatch)
+    sources = create_sources(case.tables, has_dictionaries=True)
+    check_paths(case, sources, [build_source_segment(sources)], tmp_path)

@@ -97,6 +97,7 @@ RESPONSES = [
         Role("is_settled", lambda rows: rows.is_settled),
     ),
 ]
+LOWEST = np.finfo(np.float64).min
 MISSING_TERM = "C(channel, missing='web')"
 TERMS = [
     "C(region)",
@@ -119,7 +120,7 @@ TERMS = [
     "I(rebate < 0)",
 ]
 # What a row may have in each column that the model does not read in that row.
-_NUMBER_FAULTS = [None, None, None, np.nan, 0.0, -1.0, np.inf, 1e6, np.finfo(np.float64).min]
+_NUMBER_FAULTS = [None, None, None, np.nan, 0.0, -1.0, np.inf, 1e6, LOWEST, LOWEST]
 FAULTS = {
     **dict.fromkeys(["mileage", "slope", "value", "share", "exposure", "premium"], _NUMBER_FAULTS),
     **dict.fromkeys(["age", "visits", "build_year"], (None, None, -1, 9999)),
@@ -135,22 +136,26 @@ class Case:
     rows: pd.DataFrame  # those that the model reads, with its roles in the columns `reference_*`
 
 
-def draw_case(seed):
+def draw_case(seed, terms=None, faults=None, **choices):
+    """The other arguments replace draws. `choices` has items of the lists above, or their texts."""
     generator = np.random.default_rng(seed)
 
-    def choose(items):
+    def choose(name, items):
+        if name in choices:
+            items = [item for item in items if choices[name] in (item, item[0])]
         return items[generator.integers(len(items))]
 
-    settings, response, condition = choose(RESPONSES)
-    exclusion, exposure, offset, weights = map(choose, (EXCLUSIONS, EXPOSURES, OFFSETS, WEIGHTS))
+    settings, response, condition = choose("response", RESPONSES)
+    exclusion, exposure = choose("where", EXCLUSIONS), choose("exposure", EXPOSURES)
+    offset, weights = choose("offset", OFFSETS), choose("weights", WEIGHTS)
     if settings.get("family") in ("gaussian", "binomial"):
         exposure = EXPOSURES[0]
     if "exp(" in (exposure.text or "") and "year" in (offset.text or ""):
         offset = OFFSETS[0]  # together they would exceed the range of float64
     if exclusion.has_zero_exposure and exposure.text != "exposure":
         exclusion = EXCLUSIONS[1]
-    terms = _draw_terms(generator)
-    rows = _create_rows(generator)
+    terms = terms or _draw_terms(generator)
+    rows = _create_rows(generator, may_merge=not choices)
     is_read = exclusion.select(rows) & (condition.evaluate(rows) if condition else True)
     clean = rows[is_read]
     roles = {"response": response, "exposure": exposure, "offset": offset, "weights": weights}
@@ -166,7 +171,7 @@ def draw_case(seed):
         or None,
     }
     columns = {name: pa.array(rows[name]) for name in rows}
-    _add_faults(generator, columns, rows, ~is_read.to_numpy(), options, exclusion)
+    _add_faults(generator, columns, rows, ~is_read.to_numpy(), options, exclusion, faults)
     table = pa.table(columns)
     tables = [table.filter(pa.array(rows.month == month)) for month in rows.month.unique()]
     return Case(options, terms, tables, clean)
@@ -183,7 +188,7 @@ def _draw_terms(generator):
     return "0 + " * ("C(year)" in terms and generator.random() < 0.5) + " + ".join(terms)
 
 
-def _create_rows(generator):
+def _create_rows(generator, may_merge):
     count, month_count = POLICY_COUNT, int(generator.integers(3, 7))
     policies = pd.DataFrame(
         {
@@ -204,8 +209,10 @@ def _create_rows(generator):
         year=lambda rows: 2020 + rows.month.clip(upper=3) // 2
     )
     # Values that change every month get no dictionary, and those that do not let the rows merge.
-    size = count if generator.random() < 0.4 else len(rows)
-    tied_value = generator.choice([10_000.0, generator.integers(8_000, 14_000)])
+    size = count if generator.random() < 0.4 and may_merge else len(rows)
+    tied_value = (
+        generator.integers(8_000, 14_000) if may_merge and generator.random() < 0.5 else 1e4
+    )
     values = np.where(generator.random(size) < 0.3, tied_value, generator.lognormal(9.3, 0.6, size))
     rows["value"], rows["mileage"], rows["score"] = (
         np.resize(item, len(rows))
@@ -238,12 +245,14 @@ def _create_rows(generator):
     )
 
 
-def _add_faults(generator, columns, rows, is_excluded, options, exclusion):
+def _add_faults(generator, columns, rows, is_excluded, options, exclusion, faults):
     def replace_values(name, is_replaced, value):
         mask, column = pa.array(np.asarray(is_replaced)), columns[name]
         columns[name] = pc.if_else(mask, pa.scalar(value, column.type), column)
 
-    share = generator.choice([0, 0.15, 0.5, 1])
+    for name, value in (faults or {}).items():
+        replace_values(name, is_excluded, value)
+    share = 0 if faults else generator.choice([0, 0.15, 0.5, 1])
     for name, values in FAULTS.items():
         # A weight of zero times an invalid factor is not zero.
         is_factor = exclusion.where is None and name in (options["weights"] or "")
@@ -264,5 +273,5 @@ def _add_faults(generator, columns, rows, is_excluded, options, exclusion):
     ):
         if text.replace(manual, "").count(name) == 1 and f"fillna({manual}" in text:
             replace_values(name, rows[manual].notna(), None)
-    for value in generator.choice([np.nan, np.inf, -np.inf, 1e308], generator.integers(3)):
+    for value in generator.choice([np.nan, np.nan, np.inf, -np.inf, 1e308], generator.integers(3)):
         replace_values("score", np.arange(len(rows)) == generator.integers(len(rows)), value)

@@ -139,8 +139,8 @@ def _format_new_blocks(blocks: NewBlocks | None) -> str:
         else f", actual/expected {blocks.ratio:{'.4f' if blocks.ratio < 1e6 else '.3e'}}"
     )
     ratio += "" if blocks.usual_ratio is None else f" (usual: {blocks.usual_ratio:.4f})"
-    if blocks.part_ratio and blocks.part_ratio > 1:
-        ratio += f"; a part of the files differs by a factor of {blocks.part_ratio:.2f}"
+    if blocks.largest_part_ratio > 1:
+        ratio += f"; a part of the files differs by a factor of {blocks.largest_part_ratio:.2f}"
     rows = format_count(blocks.row_count, "row")
     if blocks.fitted_row_count not in (None, blocks.row_count):
         rows += f", of which the model fits {blocks.fitted_row_count:,}"

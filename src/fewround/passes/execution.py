@@ -101,7 +101,8 @@ def _read_segments(
     selections, others = split_rows(source, request.can_use_segment)
     if selections:
         with suppress(RefusalError):
-            if not (aggregate := request.read_segments(selections, source.check_interrupt)).errors:
+            aggregate = request.read_segments(selections, source.check_interrupt)
+            if not aggregate.errors and aggregate.is_finite():
                 if not others.row_count:
                     return aggregate
                 rest = read_files(others, cache.get_part_cache(others))

@@ -24,7 +24,6 @@ from fewround.passes.shared_cache import compute_key
 from fewround.passes.sparse_rows import (
     clear_sparse_columns,
     has_columns,
-    has_sparse_response,
     iterate_sparse_rows,
     list_role_names,
     select_counts,
@@ -122,12 +121,11 @@ class MergedRowsRequest(DesignRequest[Result], frozen=True):
             has_sparse_role = list_role_names(segment, request.list_columns(), *SPARSE_ROLES)
             load = load_derived if has_sparse_role else load_slot_derived
             aggregates.append(load(segment, key, compute))
-            # A cleared row may have a null response, whose placeholder differs between its copies.
-            checks_values = not has_sparse_response(segment, roles)
             for batch in iterate_sparse_rows(selection, sparse_names, names, check_interrupt):
                 ones, defaults = np.ones(batch.row_count), clear_sparse_columns(segment, batch)
                 batches = [(batch, ones), (defaults, -ones)]
-                aggregates.append(self._sum_batches(batches, check_interrupt, checks_values))
+                # The copies of an invalid cleared row can differ, as the placeholders of a null do.
+                aggregates.append(self._sum_batches(batches, check_interrupt, checks_values=True))
         return merge_aggregates(aggregates)
 
     def _sum_merged_rows(

@@ -234,6 +234,7 @@ def describe_fit(
         covariance=list_covariances(covariance.matrix),
         covariance_root=compute_saved_root(objective, covariance.root),
         operand_ranges=msgspec.to_builtins(list(bound.operand_ranges)),
+        column_scales=bound.column_scales,
         sketch_error=covariance.sketch_error,
         cluster_count=covariance.cluster_count,
         shape_estimate=shape_estimate,

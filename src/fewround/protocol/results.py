@@ -296,6 +296,17 @@ class LevelChange(Record):
     change: Literal["added", "removed", "reference"]
 
 
+class ColumnScale(Record):
+    """The magnitudes of a column. `typical` is their geometric mean.
+
+    The extremes are those of a sample of a fit's values, or of the geometric means of new files.
+    """
+
+    smallest: Annotated[float, Meta(gt=0)]
+    typical: Annotated[float, Meta(gt=0)]
+    largest: Annotated[float, Meta(gt=0)]
+
+
 class NewBlocks(Record, kw_only=True):
     """Actual against expected, under the previous fit, in the blocks that its snapshot lacks."""
 
@@ -312,10 +323,17 @@ class NewBlocks(Record, kw_only=True):
     # Only with a delivery limit; see `programs.refit.delivery_parts`.
     part_ratio: float | None = None
     usual_part_ratio: float | None = None
+    small_part_ratio: float | None = None
+    usual_small_part_ratio: float | None = None
     rescaled_columns: list[str] = []
     file_magnitudes: dict[str, float] = {}
+    column_scales: dict[str, ColumnScale] = {}
     # In a run after several deliveries, the blocks of each alone, by its name.
     deliveries: "dict[str, NewBlocks] | None" = None
+
+    @property
+    def largest_part_ratio(self) -> float:
+        return max(self.part_ratio or 1.0, self.small_part_ratio or 1.0)
 
 
 class RemovedBlocks(Record, kw_only=True):
@@ -340,7 +358,9 @@ class DeliveryStatistics(Record, kw_only=True):
     row_count: Count
     ratio: Annotated[float, Meta(gt=0)]
     part_ratio: Annotated[float, Meta(ge=1)] = 1.0
+    small_part_ratio: Annotated[float, Meta(ge=1)] = 1.0
     file_magnitudes: dict[str, float] = {}
+    column_scales: dict[str, ColumnScale] = {}
 
 
 class FileTotals(Record, kw_only=True):
@@ -546,6 +566,7 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
     # R with `covariance` = R R', if sums over `covariance` would cancel, as for powers of a year.
     covariance_root: list[list[float]] | None = None
     operand_ranges: list[dict[str, Any]] = []  # a `Variable` for each number inside a term
+    column_scales: dict[str, ColumnScale] = {}  # for the next refit's check of units
     # With clusters: the largest relative standard deviation of a standard error.
     sketch_error: float | None = None
     cluster_count: Count | None = None

@@ -5,6 +5,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct, field, structs
 
 from fewround.protocol.results import (
+    ColumnScale,
     CredibilityEntry,
     DeliveryStatistics,
     ExpectedJump,
@@ -63,6 +64,7 @@ class SavedFit(Struct, frozen=True, kw_only=True):
     dispersion: float = 1.0
     pearson_dispersion: float | None = None
     operand_ranges: list[dict[str, Any]] = []  # see `FitResult`
+    column_scales: dict[str, ColumnScale] = {}
     frame_digests: dict[str, str] = {}  # see `_collect_frame_digests`; empty for a snapshot
     wide: SavedWideFactors | None = None  # only with `model.frozen_refits`
     strengths: dict[str, list[Annotated[float, Meta(gt=0)]]] = {}  # see `PenaltySummary`
@@ -93,6 +95,7 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         dispersion=fit.dispersion,
         pearson_dispersion=fit.pearson_dispersion,
         operand_ranges=fit.operand_ranges,
+        column_scales=fit.column_scales,
         strengths=fit.penalty.get_strengths() if fit.penalty else {},
         frame_digests=_collect_frame_digests(manifest),
         wide=_extract_wide_factors(fit, fit.wide) if fit.wide and model.frozen_refits else None,

@@ -37,6 +37,18 @@ def test_bad_month_among_good_ones_breaks_the_limit(settings, multiplier, files_
     assert limit["files"][0]["path"] in bad_paths
 
 
+@PATHS
+@pytest.mark.parametrize("multiplier", [0, 1])
+@pytest.mark.parametrize("file_count", [4, 100])
+def test_small_day_without_claims_among_rewritten_files(settings, file_count, multiplier):
+    files = create_files(file_count, 160_000 // file_count)
+    previous = fit_claims(frame=pd.concat([OLD, *files.values()]), **settings)
+    files["0002-day"] = create_policies(500, 2).eval(f"claims = {multiplier} * claims")
+    document = run_night(previous, files, BOUNDS)
+    assert list_broken_names(document) == ["delivery_ratio"] * (not multiplier)
+    assert document["changes"]["new_blocks"]["part_ratio"] < 1.5
+
+
 def predict_nothing(*_):
     yield from ()
 
@@ -44,19 +56,18 @@ def predict_nothing(*_):
 @PATHS
 def test_shared_exchanges_give_the_figures_of_separate_ones(settings, monkeypatch):
     monkeypatch.setattr(delivery_parts, "_MAXIMUM_FILE_COUNT", 4)
-    monkeypatch.setattr(delivery_parts, "_MINIMUM_UNMERGED_ROW_COUNT", 1000)
     previous, files = fit_claims(**settings), create_files(7, 1500)
     files["0001"] = files["0001"].eval("claims = 3 * claims")
     files["0006"] = files["0006"].eval("density = density / 1000")  # it has no total of its own
     shared, separate = [], []
     figures = run_night(previous, files, BOUNDS, exchanges=shared)["changes"]["new_blocks"]
-    monkeypatch.setattr(delivery_parts, "_MINIMUM_UNMERGED_ROW_COUNT", 2000)
     monkeypatch.setattr(refit, "predict_parts_request", predict_nothing)
     expected = run_night(previous, files, BOUNDS, exchanges=separate)["changes"]["new_blocks"]
     assert figures.pop("file_magnitudes") == pytest.approx(expected.pop("file_magnitudes"))
+    assert figures.pop("column_scales") == expected.pop("column_scales")
     assert figures == pytest.approx(expected, rel=1e-4)
     assert figures["part_ratio"] > 1.5
-    assert len(shared) == len(separate) - 1
+    assert len(shared) == len(separate) - (not settings)  # only stored sums share an exchange
 
 
 @pytest.mark.parametrize("family", MODELS)

@@ -116,3 +116,10 @@ def test_option_and_model_file_state_the_same_bounds(tmp_path):
     path.write_text(path.read_text() + "exposure = 'years'\n")
     with pytest.raises(UsageError, match="Options belong above"):
         read_model_file(path, MODEL_PARSERS)
+
+
+def test_infinite_value_that_the_model_accepts_breaks_the_bounds():
+    new = add_mileage(create_policies(1500, 1))
+    new.loc[7, "mileage"] = np.inf
+    document = run_bounded_night({"new": new}, "clip(mileage, 2000, 9000)")
+    assert list_broken_names(document) == ["column_means"]

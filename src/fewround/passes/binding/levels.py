@@ -32,6 +32,7 @@ from fewround.model.design.design import EncodedBatch, Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import Family, get_family
 from fewround.passes.contract import ColumnRequest
+from fewround.passes.magnitudes import Magnitudes, sample_logarithms
 from fewround.passes.sparse_rows import select_counts
 from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import DataError, FloatArray, Label, Range
@@ -45,10 +46,13 @@ _INFINITIES = (math.inf, -math.inf)
 
 
 class InputQuery(Struct, frozen=True):
-    """An input to summarize. With `kind` "inferred", text is a factor and all else a number."""
+    """An input to summarize. With `kind` "inferred", text is a factor and all else a number.
+
+    The input of a "magnitude" is a column that the roles or the other queries read, if it exists.
+    """
 
     input: Input
-    kind: Literal["inferred", "factor", "number"]
+    kind: Literal["inferred", "factor", "number", "magnitude"]
     allows_nulls: bool = False
     unknown_labels: tuple[Label, ...] = ()  # of a factor; their rows are errors
     unknown_label_hint: str = ""  # a sentence for their message
@@ -74,6 +78,7 @@ class InputSummary:
     square_total: float = 0.0
     float32_labels: set[Label] = field(default_factory=set)  # see `Factor`
     truncation_count: int = 0  # positive if `levels` omits some labels, which a fallback allows
+    magnitudes: Magnitudes = field(default_factory=Magnitudes)  # only for the kind "magnitude"
 
 
 @dataclass(slots=True)
@@ -200,12 +205,18 @@ class _Profiler:
                 for query in self._request.queries
             ]
             roles = resolve_roles(self._request.roles, batch.columns)
-            self._plans[key] = ColumnPlan(roles, [item.expression for item in inputs]), inputs
+            pairs = zip(inputs, self._request.queries, strict=True)
+            expressions = [item.expression for item, query in pairs if query.kind != "magnitude"]
+            self._plans[key] = ColumnPlan(roles, expressions), inputs
         return self._plans[key]
 
     def add_batch(self, batch: Batch, counts: FloatArray | None = None) -> None:
         plan, inputs = self._get_plan(batch)
         selection = Selection(batch, plan)
+        for query, summary in zip(self._request.queries, self._result.summaries, strict=True):
+            if query.kind == "magnitude":
+                arguments = batch, query.input.name, plan, selection, counts
+                summary.magnitudes.add_sample(*sample_logarithms(*arguments))
         row_counts = batch.row_count, selection.selected_row_count, selection.row_count
         if counts is not None:
             conditions = Roles(where=plan.roles.where, column_types=plan.roles.column_types)
@@ -236,6 +247,8 @@ class _Profiler:
         self, selection: Selection, index: int, item: Input, counts: FloatArray | None
     ) -> None:
         query, summary = self._request.queries[index], self._result.summaries[index]
+        if query.kind == "magnitude":
+            return
         if query.level_limit is not None and len(summary.levels) > query.level_limit:
             return
         column = selection.evaluate_input(item, query.allows_nulls)

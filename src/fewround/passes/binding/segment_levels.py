@@ -65,7 +65,7 @@ class SegmentLevelsRequest(LevelsRequest, frozen=True):
 
     def get_segment_hints(self) -> SegmentHints | None:
         factors = [x.input.expression for x in self.queries if x.kind == "factor"]
-        numbers = [x.input.expression for x in self.queries if x.kind != "factor"]
+        numbers = [x.input.expression for x in self.queries if x.kind in ("inferred", "number")]
         return create_hints(self.roles, factors, numbers)
 
     def can_use_segment(self, selection: SegmentSelection) -> bool:
@@ -180,7 +180,9 @@ class _SegmentBinder:
         groups = defaultdict[tuple[str, ...], list[int]](list)  # by their entry columns
         has_statistics = is_read.any() and not (roles.where or roles.multipliers)
         for index, query in enumerate(queries):
-            if has_statistics and (result := self._summarize_values(query, is_read)):
+            if query.kind == "magnitude":
+                add_entries([index], self._sample_magnitudes(query))
+            elif has_statistics and (result := self._summarize_values(query, is_read)):
                 add_entries([index], result)
             else:
                 names = list_columns(query.input.expression)
@@ -213,6 +215,13 @@ class _SegmentBinder:
         weight = self._segment.entries.row_counts[is_entry_selected].sum() / sample.intervals.sum()
         summary.total, summary.square_total = weight * sampled.total, weight * sampled.square_total
         return result
+
+    def _sample_magnitudes(self, query: InputQuery) -> LevelsResult:
+        is_read, roles = self._conditions
+        request = structs.replace(self.request, roles=roles, queries=(query,))
+        names = [name for name in request.list_columns() if name in self._segment.roles]
+        sample = sample_uniformly(self._segment, is_read, names) if is_read.any() else None
+        return request.summarize_merged_batches([sample] if sample else [])
 
     def _compute_minimum(self, item: Input) -> float:
         """Return a lower bound on `item` in the selected rows, or -inf if it may be invalid."""

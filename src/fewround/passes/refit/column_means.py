@@ -11,6 +11,7 @@ from fewround.columns.operations import get_float_values
 from fewround.expressions.nodes import Expression, create_column, create_constant
 from fewround.model.design.design import Design, Input, create_unscaled_variable
 from fewround.model.design.encoding import Encoder, limit_batch_rows
+from fewround.model.design.selection import MAXIMUM_MAGNITUDE
 from fewround.passes.contract import ColumnRequest
 from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray, Label
@@ -73,8 +74,14 @@ class ColumnMeansRequest(ColumnRequest[ColumnSums], frozen=True, dict=True):
             create_unscaled_variable(Input(name, expression))
             for name in self._bounds
             for expression in (
-                Expression("fillna", (create_column(name), create_constant(0))),
+                _limit_magnitude(Expression("fillna", (create_column(name), create_constant(0)))),
                 Expression("isnull", (create_column(name),)),
             )
         ]
         return Encoder(replace(self.design, factors=(), variables=tuple(variables), terms=()))
+
+
+def _limit_magnitude(value: Expression) -> Expression:
+    """A model may read an infinite value through `cut` or `clip`. It must only break the bounds."""
+    raised = Expression("maximum", (value, create_constant(-MAXIMUM_MAGNITUDE)))
+    return Expression("minimum", (raised, create_constant(MAXIMUM_MAGNITUDE)))

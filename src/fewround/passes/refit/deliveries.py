@@ -12,8 +12,10 @@ from msgspec import structs
 from numpy.typing import NDArray
 
 from fewround.columns.operations import find_nonzero_rows, get_float_values, get_values, select_rows
+from fewround.errors import RefusalError
 from fewround.expressions.nodes import list_columns
 from fewround.jit import define_allocating_kernel
+from fewround.kernels.fused.runs import can_separate_predictor
 from fewround.model.design.design import Design, EncodedBatch, Roles
 from fewround.model.design.encoding import Encoder, check_data_errors, limit_batch_rows, slice_batch
 from fewround.model.design.selection import ColumnPlan, Selection
@@ -23,6 +25,7 @@ from fewround.passes.entry_conditions import create_entry_batch
 from fewround.passes.inference.likelihood import MAXIMUM_MEAN
 from fewround.passes.merged_rows import has_sparse_input
 from fewround.passes.refit.entry_sums import compile_entry_sums, list_entry_classes, sum_by_entry
+from fewround.passes.refit.file_scales import FileScales, accumulate_scales, add_segment_scales
 from fewround.passes.refit.rate_changes import FittedModel
 from fewround.passes.segment_hints import create_design_hints
 from fewround.passes.sparse_rows import (
@@ -57,6 +60,7 @@ class BlockTotals:
     ranges: tuple[Range, ...] = ()  # of each of `DeliveryRequest.variable_indices`
     single_claim_count: int = 0  # with `factor_index`, the rows whose weighted response is 1
     fractional_count: int = 0  # and those in which it is no integer
+    scales: tuple[FileScales, ...] = ()  # of each of `DeliveryRequest.unit_names`
 
 
 class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
@@ -67,13 +71,11 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
     factor_index: int | None = None  # gives a total for each of its levels instead
     variance_model: ModelSpecification | None = None  # replaces the variance function of `model`
     variable_indices: tuple[int, ...] = ()
+    unit_names: tuple[str, ...] = ()  # columns of `model`; they need `block_ids`
 
     @property
     def merges_blocks(self) -> bool:
         return not self.block_ids
-
-    def has_total(self, block_id: str) -> bool:
-        return self.merges_blocks or OTHER_BLOCKS in self._indices or block_id in self._indices
 
     def get_selecting_design(self) -> Design:
         return self.model.design
@@ -86,9 +88,9 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
         actual, expected, variance, residual_squares = np.zeros((4, count))
         magnitudes, counts = np.zeros((2, count, len(ranges)))
         periods = np.zeros((count, len(self.model.sparse_periods)))
-        return BlockTotals(
-            actual, expected, variance, residual_squares, magnitudes, counts, periods, 0, ranges
-        )
+        arrays = actual, expected, variance, residual_squares, magnitudes, counts, periods
+        scales = tuple(FileScales() for _ in self.unit_names)
+        return BlockTotals(*arrays, ranges=ranges, scales=scales)
 
     def list_columns(self) -> Sequence[str]:
         return Encoder(self.model.design).column_names
@@ -101,7 +103,14 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
             if (rows := encoder.encode_valid_batch(batch)).row_count:
                 self._add_rows(result, rows, batch.block_id)
 
-        yield limit_batch_rows(add_batch, encoder)
+        with accumulate_scales(result.scales, self.model.design, self.unit_names) as add_scales:
+            add_slices = limit_batch_rows(add_batch, encoder)
+
+            def add_all(batch: Batch) -> None:
+                add_slices(batch)
+                add_scales(batch)
+
+            yield add_all
 
     def get_segment_hints(self) -> SegmentHints | None:
         return create_design_hints(self.model.design)
@@ -128,10 +137,12 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
         encoder = Encoder(self.model.design)
         for selection in selections:
             self._add_merged_rows(result, selection, check_interrupt)
+            arguments = self.model.design, self.unit_names, selection, check_interrupt
+            add_segment_scales(result.scales, *arguments)
             segment = selection.segment
             names = [name for name in encoder.column_names if name in segment.roles]
-            arguments = list_role_names(segment, names, *SPARSE_ROLES), names, check_interrupt
-            for batch in iterate_sparse_rows(selection, *arguments, self.merges_blocks):
+            sparse = list_role_names(segment, names, *SPARSE_ROLES), names, check_interrupt
+            for batch in iterate_sparse_rows(selection, *sparse, self.merges_blocks):
                 for sign, item in ((1, batch), (-1, clear_sparse_columns(segment, batch))):
                     for part in slice_batch(item, encoder.row_limit):
                         if (rows := encoder.encode_valid_batch(part)).row_count:
@@ -235,6 +246,8 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
         if design is not self.model.design:
             exposures = _evaluate_exposures(segment, self.model.design.roles, is_used)
             is_used &= exposures > 0
+            if not can_separate_predictor(np.log(exposures[is_used])):
+                raise RefusalError("invalid_value", "The means without their exposure are capped.")
         request = structs.replace(self, model=structs.replace(self.model, design=design))
         table = sum_by_entry(
             segment, is_used, design, partial(request._list_row_values, result), check_interrupt

@@ -45,11 +45,13 @@ def sum_by_entry(
     design: Design,
     list_values: Callable[[EncodedBatch], Sequence[NDArray[Any]]],
     check_interrupt: Callable[[], None],
+    checks_values: bool = True,
+    stride: int = 1,
 ) -> FloatArray | None:
     """Return for each entry the sum of each of `list_values`, and then the number of its rows.
 
     The rows are those that `design` selects, with default values in the sparse columns. Without
-    any, the result is None.
+    any, the result is None. Only every `stride`-th merged row counts.
     """
     names, table = [x for x in Encoder(design).column_names if x in segment.roles], None
     key_names = list_role_names(segment, names, "key")
@@ -67,12 +69,14 @@ def sum_by_entry(
                 check_interrupt()
                 nodes = [codes[slices.first_slot : slices.stop_slot] for codes in histories.codes]
                 is_live = np.logical_or.reduce([gather_entries(is_node_live, x) for x in nodes])
-                if not len(slots := find_true_indices(is_live)):
+                if not len(slots := np.ascontiguousarray(find_true_indices(is_live)[::stride])):
                     continue
                 columns = {name: slices.read_column(name, slots) for name in key_names}
                 columns |= {name: repeat_row(x, len(slots)) for name, x in constants.items()}
                 batch = Batch("", 0, len(slots), columns, segment.column_names)
-                for _, rows, selected in iterate_encoded_rows(design, [(batch, slots)], True):
+                for _, rows, selected in iterate_encoded_rows(
+                    design, [(batch, slots)], checks_values
+                ):
                     values = [*list_values(rows), np.ones(rows.row_count, np.uint8)]
                     node_sums = node_sums or NodeSums(len(histories.parents), len(values))
                     node_sums.add_rows([gather_entries(item, selected) for item in nodes], values)

@@ -12,6 +12,12 @@ from fewround.columns.operations import get_float_values, get_values
 from fewround.kernels.predictor import compute_predictor
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder, limit_batch_rows
+from fewround.model.design.selection import (
+    ColumnPlan,
+    Selection,
+    create_selection_roles,
+    restrict_column_types,
+)
 from fewround.model.families.families import get_family
 from fewround.passes.contract import ColumnRequest
 from fewround.passes.inference.likelihood import MAXIMUM_MEAN
@@ -98,10 +104,23 @@ class RateChangeRequest(ColumnRequest[ChangeSums], frozen=True):
     def accumulate(self, result: ChangeSums, row_count: int) -> Iterator[Callable[[Batch], None]]:
         encoders = Encoder(self.earlier.design), Encoder(self.current.design, checks_values=False)
 
+        roles = (
+            restrict_column_types(create_selection_roles(x.design.roles))
+            for x in (self.earlier, self.current)
+        )
+        plans = [ColumnPlan(item, ()) for item in set(roles)]
+
+        def selects_equal_rows(batch: Batch) -> bool:
+            """A column of `where` may have another time zone or order in the earlier fit."""
+            if len(plans) == 1:
+                return True
+            first, second = (Selection(batch, plan, False).row_indices for plan in plans)
+            return first is second or np.array_equal(np.asarray(first), np.asarray(second))
+
         def add_batch(batch: Batch) -> None:
             earlier_rows = encoders[0].encode_batch(batch)[0]
             rows = encoders[1].encode_valid_batch(batch)
-            if earlier_rows.row_count != rows.row_count:
+            if earlier_rows.row_count != rows.row_count or not selects_equal_rows(batch):
                 result.unscored_count += 1
             elif rows.row_count:
                 self._add_rows(result, earlier_rows, rows)

@@ -124,7 +124,7 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
         """Add the totals of `delivery`. If rows do not suit its design, an exchange reports why."""
         if self.delivery is None or reply.errors:
             return reply
-        block_ids = set(filter(self.delivery.has_total, source.new_block_ids))
+        block_ids = set(source.new_block_ids)
         if not (ranges := [rows for rows in source.ranges if rows[0] in block_ids]):
             return reply
         result = unpack_result(reply, self.create_result())

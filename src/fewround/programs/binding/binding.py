@@ -39,6 +39,7 @@ from fewround.programs.binding.bases import (
     fit_bases,
     list_spline_arguments,
 )
+from fewround.programs.binding.column_scales import list_unit_names
 from fewround.programs.binding.column_statistics import (
     ColumnStatistics,
     create_levels_request,
@@ -69,7 +70,7 @@ from fewround.programs.binding.wide_terms import (
     choose_wide_terms,
 )
 from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
-from fewround.protocol.results import LookupDefault, MergedLevel
+from fewround.protocol.results import ColumnScale, LookupDefault, MergedLevel
 from fewround.protocol.specification import ModelSpecification
 
 _OFFSET_ROUNDING = 1e-3  # relative; a stored logarithm may have been rounded
@@ -90,6 +91,7 @@ class BoundDesign:
     merged_levels: list[MergedLevel]
     operand_ranges: tuple[Variable, ...] = ()  # see `FitResult`
     lookup_defaults: list[LookupDefault] | None = None
+    column_scales: dict[str, ColumnScale] = dataclasses.field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
@@ -147,7 +149,12 @@ def bind_design(
         for operand, name in names.items()
         if operand in statistics.numbers and (operand not in known or operand.operator == "column")
     )
-    return dataclasses.replace(bound, operand_ranges=ranges, lookup_defaults=defaults or None)
+    return dataclasses.replace(
+        bound,
+        operand_ranges=ranges,
+        lookup_defaults=defaults or None,
+        column_scales=statistics.column_scales,
+    )
 
 
 def bind_operands(
@@ -241,6 +248,9 @@ def _list_inputs(model: ParsedModel, frozen: Design | None) -> tuple[Roles, list
     queries += [  # to refuse a removed column that does not exist
         InputQuery(Input(f"-{name}", Expression("isnull", (create_column(name),))), "number")
         for name in model.removed_columns
+    ]
+    queries += [
+        InputQuery(Input(name, create_column(name)), "magnitude") for name in list_unit_names(model)
     ]
     roles = model.roles
     if frozen and frozen.roles.has_frozen_offset:

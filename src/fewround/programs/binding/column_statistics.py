@@ -21,11 +21,15 @@ from fewround.passes.binding.levels import (
 )
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.passes.zone_rules import check_zone_rules
+from fewround.programs.binding.column_scales import create_column_scale
 from fewround.programs.binding.column_types import bind_plan_types
 from fewround.protocol.aggregate import Label
 from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
+from fewround.protocol.results import ColumnScale
 from fewround.protocol.schema import Schema
 from fewround.protocol.specification import ModelSpecification
+
+_MINIMUM_SCALE_SAMPLE_COUNT = 32
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,13 +74,14 @@ class ColumnStatistics:
     totals: RowTotals
     numbers: dict[Expression, NumberSummary]
     factors: dict[str, LabelSummary]  # by `InputQuery.input.name`
+    column_scales: dict[str, ColumnScale]
 
 
 def create_levels_request(
     specification: ModelSpecification, roles: Roles, queries: Sequence[InputQuery]
 ) -> Steps[tuple[SegmentLevelsRequest, Schema]]:
     """Return the request with the types of its columns, and the definitions of those columns."""
-    plan = ColumnPlan(roles, [query.input.expression for query in queries])
+    plan = ColumnPlan(roles, [x.input.expression for x in queries if x.kind != "magnitude"])
     factors = [query.input.expression for query in queries if query.kind == "factor"]
     roles, schema = yield from bind_plan_types(plan, factors)
     return create_typed_request(specification, roles, queries), schema
@@ -133,10 +138,14 @@ def summarize_inputs(
         for key, x in schema.items()
     }
     counts = selected_row_count, excluded_row_count, result.totals
-    statistics = ColumnStatistics(resolve_roles(roles, column_names), *counts, {}, {})
+    statistics = ColumnStatistics(resolve_roles(roles, column_names), *counts, {}, {}, {})
     for query, summary in zip(queries, result.summaries, strict=True):
         expression = resolve_alternatives(query.input.expression, column_names)
-        if summary.extremes:
+        if query.kind == "magnitude":
+            if summary.magnitudes.sample_count >= _MINIMUM_SCALE_SAMPLE_COUNT:
+                scale = create_column_scale(summary.magnitudes, summary.magnitudes.logarithms)
+                statistics.column_scales[query.input.name] = scale
+        elif summary.extremes:
             statistics.numbers[expression] = _summarize_number(summary, count)
             _check_spread(query.input, statistics.numbers[expression])
         else:

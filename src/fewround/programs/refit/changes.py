@@ -9,10 +9,16 @@ from msgspec.structs import replace
 
 from fewround.columns.text import match_unicode_forms
 from fewround.limits import DEFAULT_MAX_DELIVERY_RATIO
-from fewround.model.design.column_types import adapt_column_types, add_column_types
+from fewround.model.design.column_types import (
+    adapt_column_types,
+    add_column_types,
+    copy_column_types,
+)
 from fewround.model.design.design import Design, Factor, Input, create_unscaled_variable
+from fewround.model.design.encoding import create_scoring_design
 from fewround.model.design.rebinding import complete_lookups, rebind_attachments
 from fewround.model.design.saved import convert_to_working, load_model
+from fewround.model.design.selection import ColumnPlan
 from fewround.model.design.strata import find_intercept
 from fewround.model.design.wide_terms import convert_to_coefficients
 from fewround.model.families.families import get_family
@@ -21,6 +27,7 @@ from fewround.passes.inference.likelihood import LikelihoodRequest
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.passes.refit.deliveries import DeliveryRequest
 from fewround.passes.refit.rate_changes import ChangeSums, FittedModel, RateChangeRequest
+from fewround.passes.segment_hints import list_expressions
 from fewround.programs.pilot.start import (
     find_matching_factor,
     map_labels,
@@ -199,7 +206,8 @@ def _load_models(
 ) -> Steps[tuple[FittedModel, FittedModel]]:
     """Both models get the rows, the response and the weights of `fit`.
 
-    A column without a type in `previous`, as before release 0.4.0, gets its type in `fit`.
+    A column without a type in `previous`, as before release 0.4.0, gets its type in `fit`. So does
+    one from which `previous` does not predict.
     """
     earlier, current = (
         FittedModel(design, convert_to_working(design, coefficients))
@@ -207,8 +215,12 @@ def _load_models(
     )
     source = current.design.roles
     shared = {x: getattr(source, x) for x in ("response", "weights", "where", "multipliers")}
-    roles = add_column_types(replace(earlier.design.roles, **shared), dict(source.column_types))
-    roles = adapt_column_types(roles, dict(source.column_types))
+    scoring = create_scoring_design(earlier.design)
+    scored_names = ColumnPlan(scoring.roles, list_expressions(scoring)).names
+    types = dict(source.column_types)
+    kept_names = {*scored_names, *dict(scoring.roles.column_types).keys() - types}
+    roles = copy_column_types(replace(earlier.design.roles, **shared), scoring.roles, kept_names)
+    roles = adapt_column_types(add_column_types(roles, types), types)
     design, index = replace(earlier.design, roles=roles), None
     if multiplier := (yield from find_response_multiplier(earlier.design.roles, source)):
         variable = create_unscaled_variable(Input("", multiplier))

@@ -108,7 +108,9 @@ def append_delivery(
                 row_count=blocks.row_count,
                 ratio=blocks.ratio,
                 part_ratio=blocks.part_ratio or 1.0,
+                small_part_ratio=blocks.small_part_ratio or 1.0,
                 file_magnitudes=blocks.file_magnitudes,
+                column_scales=blocks.column_scales,
             )
             recent = [*recent, night]
     return list(recent[-_NIGHT_COUNT:])
@@ -124,7 +126,8 @@ def list_deviating_files(
     usual_ratio = totals.usual_ratio or 1.0
     sign = math.copysign(1.0, totals.actual - usual_ratio * totals.expected)
     deviations = sign * (sums.actual - usual_ratio * sums.expected)
-    if compute_delivery_ratio(totals) != compute_delivery_ratio(replace(totals, part_ratio=None)):
+    whole = replace(totals, part_ratio=None, small_part_ratio=None)
+    if compute_delivery_ratio(totals) != compute_delivery_ratio(whole):
         deviations = np.abs(deviations)  # a part decides, whose sign the total does not show
     return [
         FileTotals(

@@ -8,14 +8,17 @@ from msgspec.structs import replace
 from fewround.expressions.nodes import Expression, create_constant, find_innermost_argument
 from fewround.model.design.design import Design, Variable
 from fewround.passes.refit.deliveries import BlockTotals
+from fewround.passes.refit.file_scales import MINIMUM_UNIT_ROW_COUNT
+from fewround.programs.binding.column_scales import create_column_scale
 from fewround.protocol.aggregate import Range
-from fewround.protocol.results import DeliveryStatistics
+from fewround.protocol.results import ColumnScale, DeliveryStatistics
 
 _COUNTER_VALUES = frozenset(range(4))  # such as the first days of a year
 _CLIPS = ("minimum", "maximum")  # their result has the unit of their argument
 _UNIT_FACTOR = 100.0
 _MAXIMUM_VARIATION = 5.0  # deviation over mean; beyond it, a few rows set the root mean square
-_MINIMUM_UNIT_ROW_COUNT = 1000  # fewer values of a skewed column may all be small
+# Of two geometric means. It is below `_UNIT_FACTOR`, since correct nights and files vary too.
+_SCALE_FACTOR = 50.0
 
 
 def select_unit_columns(design: Design) -> tuple[Design, dict[int, str]]:
@@ -76,7 +79,7 @@ def find_rescaled_columns(
     for (index, name), extremes, share in zip(columns.items(), sums.ranges, shares, strict=True):
         variable = design.variables[index]
         usual = [x.file_magnitudes[name] for x in recent if name in x.file_magnitudes]
-        if sums.row_count >= _MINIMUM_UNIT_ROW_COUNT and _has_other_unit(
+        if sums.row_count >= MINIMUM_UNIT_ROW_COUNT and _has_other_unit(
             variable, extremes, _has_outliers(variable, share), usual
         ):
             names.add(name)
@@ -118,7 +121,7 @@ def _compute_file_magnitudes(
     magnitudes: dict[str, float] = {}
     arrays = sums.magnitudes[first_index:], sums.nonzero_counts[first_index:]
     for name, totals, counts in zip(names, *(x.T for x in arrays), strict=True):
-        if (is_large := counts >= _MINIMUM_UNIT_ROW_COUNT).any():
+        if (is_large := counts >= MINIMUM_UNIT_ROW_COUNT).any():
             means = totals[is_large] / counts[is_large]
             magnitudes[name] = float(means.min(initial=magnitudes.get(name, math.inf)))
     return magnitudes
@@ -134,3 +137,32 @@ def _has_rescaled_file(variable: Variable, magnitude: float, usual: Sequence[flo
 def _compute_typical_magnitude(variable: Variable) -> float:
     largest = max(-variable.minimum, variable.maximum)
     return min(math.hypot(variable.center, variable.scale), largest)
+
+
+def list_delivered_scales(names: Sequence[str], sums: BlockTotals) -> dict[str, ColumnScale]:
+    """Return the scale of each of `DeliveryRequest.unit_names` that has enough new values."""
+    return {
+        name: create_column_scale(item.magnitudes, item.file_logarithms)
+        for name, item in zip(names, sums.scales, strict=True)
+        if item.magnitudes.value_count >= MINIMUM_UNIT_ROW_COUNT
+    }
+
+
+def has_other_scale(
+    name: str, delivered: ColumnScale, fitted: ColumnScale, recent: Sequence[DeliveryStatistics]
+) -> bool:
+    """Compare all new rows with those of each recent night, and each file with their files.
+
+    Files may be sorted by the column, so before any night a file is compared with single values.
+    """
+    nights = [night.column_scales[name] for night in recent if name in night.column_scales]
+
+    def is_unusual(magnitude: float, usual: Sequence[float]) -> bool:
+        is_counter = min(1.0, fitted.smallest) <= magnitude <= max(_COUNTER_VALUES)
+        is_small = not is_counter and magnitude * _SCALE_FACTOR <= min(fitted.typical, *usual)
+        return is_small or magnitude >= _SCALE_FACTOR * max(fitted.typical, *usual)
+
+    file_means = [x for item in nights or [fitted] for x in (item.smallest, item.largest)]
+    return is_unusual(delivered.typical, [x.typical for x in (fitted, *nights)]) or any(
+        is_unusual(magnitude, file_means) for magnitude in (delivered.smallest, delivered.largest)
+    )

@@ -161,6 +161,7 @@ def _describe_fit(
         term_tests=compute_term_tests(dense.design, estimate[:count], covariance),
         covariance=list_covariances(covariance.matrix),
         operand_ranges=msgspec.to_builtins(list(bound.operand_ranges)),
+        column_scales=bound.column_scales,
         holdout=holdout,
         sparse_periods=list_sparse_periods(dense.design, conditional_root, dispersion) or None,
         merged_levels=bound.merged_levels,

@@ -105,8 +105,8 @@ def describe_changes(fit: FitResult, has_shifts: bool = True) -> list[Section]:
             del figures["Fitted new rows"]
         else:
             note += " Actual and expected cover only the rows that the model fits."
-        if blocks.part_ratio and blocks.part_ratio > 1:
-            note += f" A part of the files differs by a factor of {blocks.part_ratio:.2f}."
+        if blocks.largest_part_ratio > 1:
+            note += f" A part of the files differs by a factor of {blocks.largest_part_ratio:.2f}."
         if sentence := describe_rescaled_columns(blocks):
             note += f" {sentence}"
         if blocks.usual_ratio is not None:
