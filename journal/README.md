@@ -105,7 +105,8 @@ describes the present product. Add each new entry to this index, and mark the en
 |---|---|
 | [The contract of a pass](pass-contract.md) | Current |
 | [The gradient and Hessian pass](kernel.md) | Current for rows outside segments |
-| [The fused kernel over segments](fused-kernel.md) | Current |
+| [The fused kernel over segments](fused-kernel.md) | Current, except for what the next entry changes |
+| [Where a fast path repeats the plain one](fast-paths.md) | Current |
 | [Measuring dense workers](dense-workers.md) | Current |
 | [Where the time goes at full size](where-time-goes.md) | Current, except that [hedges](hedges.md) replace offers |
 | [The run that was planned for 800 machines](eight-hundred-machines.md) | Current |
@@ -217,6 +218,7 @@ replaced by a statement of the user.
 | [Scans and Parquet files](bugs/files) | Current, except where [The check for a forgotten commit, and hidden files](submission-check.md) replaces them |
 | [Jobs and their faults](bugs/jobs) | Current, except where [The check for a forgotten commit, and hidden files](submission-check.md) replaces them |
 | [Commands, access and monitoring](bugs/operations) | Current, except where [Commits of explicit deliveries](explicit-commits.md) replaces them |
+| [Segments and the fused kernel](bugs/segments) | Current |
 | [Refits and their limits](bugs/refits) | Current, except where [Declared bounds, and the error of a young period](declared-bounds.md) replaces them |
 | [Estimation](bugs/estimation) | Current |
 | [Reports, tables and comparisons](bugs/reviews) | Current |

@@ -9,11 +9,13 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 from fewround.kernels.fused.execution import Execution
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
+from fewround.passes.newton.sums import SumsRequest
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.protocol.aggregate import unpack_result
 from fewround.protocol.messages import TaskFailure, count_rows
@@ -23,6 +25,7 @@ from fewround.segments.format import Part
 from fewround.segments.sparse import SparseTableWriter
 from fewround.worker import segment_packer
 from fewround.worker.segments import cache, compaction, groups, residency, task_memory, usage
+from tests.support.designs import bind_tables
 from tests.support.segment_workers import (
     FORMULA,
     ROW_COUNT,
@@ -456,6 +459,23 @@ async def test_job_that_needs_an_omitted_column_gets_a_segment_with_it(create_wo
     assert await worker.run_job(ranges, request) == 0
     assert await worker.run_job(ranges, worker.create_request("y ~ C(z) + x")) == 0
     assert len(worker.records) == 1
+
+
+@run_in_event_loop
+async def test_sparse_condition_gets_its_rows_packed_again(create_worker):
+    """Until then, the nulls in its excluded rows make the job read the files."""
+    worker, files = create_worker(), {}
+    for month in range(4):
+        columns = draw_month(0, month)
+        is_cancelled = np.random.default_rng(month).random(ROW_COUNT) < 0.03
+        columns["x"] = pa.array(columns["x"], mask=is_cancelled)
+        files[get_path(0, month)] = columns | {"cancelled": is_cancelled.astype(int)}
+    await worker.commit_rows(ranges := worker.write_files(files))
+    assert worker.records[0].roles["cancelled"] == "sparse"
+    design = bind_tables(FORMULA, pa.table(files[get_path(0, 0)]), where="cancelled == 0").design
+    request = SumsRequest(design, None, worker.create_request().queries)
+    assert await worker.run_job(ranges, request) == count_rows(ranges)
+    assert await worker.run_job(ranges, request) == 0
 
 
 @run_in_event_loop

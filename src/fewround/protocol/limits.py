@@ -73,7 +73,10 @@ def compute_delivery_ratio(blocks: NewBlocks | None) -> float | None:
         return 1.0
     if blocks.lower is None or not blocks.upper or not blocks.usual_ratio:
         return None
-    part_ratio = (blocks.part_ratio or 1.0) / (blocks.usual_part_ratio or 1.0)
+    part_ratio = max(
+        (blocks.part_ratio or 1.0) / (blocks.usual_part_ratio or 1.0),
+        (blocks.small_part_ratio or 1.0) / (blocks.usual_small_part_ratio or 1.0),
+    )
     return max(
         1.0, part_ratio, blocks.lower / blocks.usual_ratio, blocks.usual_ratio / blocks.upper
     )

@@ -566,7 +566,7 @@ class FitResult(Result, kw_only=True, tag="fit", dict=True, gc=True):
     # R with `covariance` = R R', if sums over `covariance` would cancel, as for powers of a year.
     covariance_root: list[list[float]] | None = None
     operand_ranges: list[dict[str, Any]] = []  # a `Variable` for each number inside a term
-    column_scales: dict[str, ColumnScale] = {}  # for the next refit's check of units
+    column_scales: dict[str, ColumnScale] | None = None  # for the next refit's check of units
     # With clusters: the largest relative standard deviation of a standard error.
     sketch_error: float | None = None
     cluster_count: Count | None = None

@@ -95,7 +95,7 @@ def extract_saved_fit(fit: FitResult) -> SavedFit:
         dispersion=fit.dispersion,
         pearson_dispersion=fit.pearson_dispersion,
         operand_ranges=fit.operand_ranges,
-        column_scales=fit.column_scales,
+        column_scales=fit.column_scales or {},
         strengths=fit.penalty.get_strengths() if fit.penalty else {},
         frame_digests=_collect_frame_digests(manifest),
         wide=_extract_wide_factors(fit, fit.wide) if fit.wide and model.frozen_refits else None,

@@ -91,7 +91,7 @@ class BoundDesign:
     merged_levels: list[MergedLevel]
     operand_ranges: tuple[Variable, ...] = ()  # see `FitResult`
     lookup_defaults: list[LookupDefault] | None = None
-    column_scales: dict[str, ColumnScale] = dataclasses.field(default_factory=dict)
+    column_scales: dict[str, ColumnScale] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -153,7 +153,7 @@ def bind_design(
         bound,
         operand_ranges=ranges,
         lookup_defaults=defaults or None,
-        column_scales=statistics.column_scales,
+        column_scales=statistics.column_scales or None,
     )
 
 
