@@ -12,6 +12,24 @@ A test may change only as far as a changed rule requires. Each entry names the t
 
 ## Runs and holds
 
+A correction, wider limits and a model's deletion no longer end a hold. These tests relied on one of them:
+
+- `nights/test_nightly_script.py` (eight tests), `test_timely_night_follows_the_correction_of_another_model` in `nights/test_night_order.py`, and two tests in
+  `compatibility/test_nights.py` call `accept_night`. It requires a held result that is within its limits, accepts it, and then makes the earlier assertions.
+  `test_correction_of_one_file_judges_the_nights_other_files_again` checks for `held_deliveries` in the next night, since the accepted document names the hold.
+- `test_jobs_of_replaced_results_expire_too` in `nights/test_runs.py` and night 27 of `nights/test_thirty_nights.py` have such an acceptance too.
+- In `nights/test_held_deliveries.py`, the tests of a correction and of wider limits now require the hold, and are renamed. So does the end of
+  `test_repetition_ends_no_hold_of_another_specification`. Four tests removed held files in the delivery of a new night, and now remove them in a commit of their own.
+- In `models/test_decisions.py`, the trace of a correction stays held. `models/test_hold_histories.py` uses a real store, and no longer avoids corrections and
+  missed restores. It adds backfills, expiry and deletions of the model, and has 200 histories instead of 300.
+- `history/nightly/run_checks.py` allows a held result without a defect or a broken limit if each of its holds is that of a defective delivery.
+
+Holds are no longer part of results:
+
+- `test_hold_outlives_the_history` no longer expects a `refused` entry in place of the expired holder, and still requires the hold. The test of expiry in
+  `models/test_decisions.py` no longer checks holds, which the random histories do. `models/test_records.py` deletes old runs in the write that finishes one.
+- `manual/test_nights.py` and `nights/test_thirty_nights.py` count the `*.json` files of an output directory, which now has `.held/` too. The manual no longer has the corrected June.
+
 ## Copies, erasure and outputs
 
 - `placement/test_missing_files.py`, the missed correction of a worker that shares no other file: the list no longer overwrites an unexpired snapshot's last copy. The test expects
