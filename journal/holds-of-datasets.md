@@ -1,0 +1,42 @@
+# Holds that belong to the dataset
+
+## Problem
+
+Release 0.6.0 repaired its holds three times, and independent testers (models) still had faulty nights published in more than a dozen ways.
+The [bugs](bugs/nights) had three causes:
+
+- The coordinator inferred that a commit was a correction. A correction and a rewrite of the same rows leave the same evidence.
+- A hold was a field of a result, so whatever replaced or deleted the result could end it.
+- A verdict relied on what was true when its job was planned.
+
+`coordinator/models/holds.py` and `causes.py` now state the rules, without I/O.
+
+## Decisions
+
+| Question | Options | Decision |
+|---|---|---|
+| Where a hold is saved | In its result; a key for each hold; one record for the dataset | One record. An atomic run of 90 held models would need 180 keys, and etcd allows 128. The record is rewritten only if it changes, and an ended hold stays in it, since a backfill would otherwise open it again |
+| Held files come back after a revert | Check only the unpublished deliveries, as 0.6.0 did; follow every later commit | Follow them all. The first missed a restore that no run had judged before the model's deletion. Each snapshot now records whether it restores a block, so an undone hold skips the others without reading them |
+| A hold that 0.6.0 ended by a correction | Take a later published result as the evidence; keep the old rule for the old commits | The latter, in three lines. The former reopens a hold whose correction was committed but not yet run. The rule applies only to a hold and a commit of 0.6.0 |
+| A result must name a hold that its own run opens | Keep all results in memory until all are judged; amend the saved document; fit again | Fit again. The first needs memory for 200 results. The second gives one job two documents. The refit costs time only on a held night |
+| A night behind a delayed run | Wait for it; start, and check at the write | Start, so that the timeouts of 32 runs do not add up. The verdict waits, unless the earlier run lacks only rows that this snapshot does not have |
+| An accepted result and a held one have the same bytes | Trust the file's name; ask; record it | `--output-dir` records both. For older directories, the script's records or a run's later result show the publication. Otherwise the result is held |
+| A result whose commit a restore has lost | Before all others, as in 0.6.0; by its job's time | By time, so the latest result does not move backwards. A first version also made it the next night's previous result, which held a correct night, because no limit can be computed against it |
+
+## Which deliveries a broken rate limit holds
+
+0.6.0 held every new delivery, so a correct night behind a faulty one stayed held after the revert. Judging each delivery by a fit of its own is exact,
+but a backlog has no snapshot for it, and its files may be gone. The result already has each delivery's actual and expected totals, which give its
+effect on the mean rate. The root mean square has no such parts, so its *spread*, the part that is not common to all rows, is compared with that of the earlier hold.
+
+A delivery is held if it breaks the ratio, a bound or the mean rate by itself. The others are all held if there is no such delivery and no earlier hold among them,
+if they break the mean rate together, or if the spread has grown by more than the limit. Otherwise only those that add no file are held.
+
+What remains:
+
+- A night that distorts only the relativities, behind a held night that distorts them more, gets no hold of its own. After the revert it is judged as a missed delivery, so
+  a much larger night can dilute it. The same holds for such a night under an update of the model that is then undone.
+- A copy of held rows in one commit, with `allow_repeats`, and the removal of the held files in the next, is a removal without a replacement. The limits judge the copy.
+- A compaction of a faulty delivery that no model has run, and the first two nights of files that are sorted by their claims, are known issues with strict xfail tests.
+  Neither has had an attempt here.
+- 0.4.0's script overwrote a held `.NIGHT.json` with a later refusal. Nothing then shows that the night was held, and it is judged as a missed delivery.
