@@ -4,24 +4,45 @@ Such a producer still has the blocks that the revert has dropped, and lacks thos
 """
 
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from posixpath import dirname
-from typing import Any, NamedTuple
+from typing import Any
 
 from msgspec.structs import replace
 
 from fewround.datasets.globs import list_unmatched_globs, match_globs
 from fewround.datasets.obstacles import describe_path, report_examples
+from fewround.properties import cached_property
 from fewround.protocol.block_table import Block, PackedBlocks, get_identity
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.deliveries import Delivery
 
 
-class RevertedBlocks(NamedTuple):
+@dataclass(frozen=True)
+class RevertedBlocks:
     """The changes of the revert `name`. A block that it renamed is in both lists."""
 
     name: str
     dropped: list[Block]
     restored: list[Block]
+
+    def is_affected_by(self, delivery: Delivery) -> bool:
+        """Return whether `delivery` names any of the blocks. It does not visit each of them."""
+        names, paths = self._index
+        globs = *delivery.remove_globs, *delivery.replaced_globs
+        return (
+            delivery.is_full_list
+            or not names.isdisjoint(delivery.removals)
+            or any(item.block_id in names or item.path in names for item in delivery.additions)
+            or len(list_unmatched_globs(globs, paths)) < len(globs)
+        )
+
+    @cached_property
+    def _index(self) -> tuple[set[str], list[str]]:
+        """The blocks' ids and paths, and the paths in order."""
+        blocks = *self.dropped, *self.restored
+        paths = sorted(block.path for block in blocks)
+        return {*paths, *(block.id for block in blocks)}, paths
 
     def select_effective(self, latest: PackedBlocks[Any]) -> "RevertedBlocks":
         """Return the changes that no later commit has undone."""

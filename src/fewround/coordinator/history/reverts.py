@@ -100,7 +100,8 @@ async def load_reverts(
             snapshot = await repository.load_snapshot(dataset.name, record.snapshot)
             difference = await asyncio.to_thread(snapshot.compare_blocks, parent)
             cache.put_value(key, revert := RevertedBlocks(record.name, *difference))
-        reverts.append(await asyncio.to_thread(revert.select_effective, changes.blocks))
+        if await asyncio.to_thread(any, map(revert.is_affected_by, deliveries)):
+            reverts.append(await asyncio.to_thread(revert.select_effective, changes.blocks))
     return reverts
 
 
