@@ -33,16 +33,19 @@ class RevertedBlocks:
         return (
             delivery.is_full_list
             or not names.isdisjoint(delivery.removals)
-            or any(item.block_id in names or item.path in names for item in delivery.additions)
+            or any(
+                item.block_id in names or item.path in names or dirname(item.path) in names
+                for item in delivery.additions
+            )
             or len(list_unmatched_globs(globs, paths)) < len(globs)
         )
 
     @cached_property
     def _index(self) -> tuple[set[str], list[str]]:
-        """The blocks' ids and paths, and the paths in order."""
+        """The blocks' ids, paths and directories, and the paths in order."""
         blocks = *self.dropped, *self.restored
         paths = sorted(block.path for block in blocks)
-        return {*paths, *(block.id for block in blocks)}, paths
+        return {*paths, *filter(None, map(dirname, paths)), *(block.id for block in blocks)}, paths
 
     def select_effective(self, latest: PackedBlocks[Any]) -> "RevertedBlocks":
         """Return the changes that no later commit has undone."""
@@ -56,8 +59,8 @@ def adapt_deliveries(
 ) -> list[Delivery]:
     """Return `deliveries` as changes to the snapshot in which `reverts` are effective.
 
-    A removal that a revert has made is omitted. A restored block is removed if a delivery has
-    selected its removals by a glob that matches it, or adds its path or its id.
+    A removal that a revert has made is omitted. A restored block is removed if a delivery adds
+    its path or its id, or has selected blocks of the same revert by a glob that matches it too.
     """
     dropped = [block for revert in reverts for block in revert.dropped]
     restored = {block.id: block for revert in reverts for block in revert.restored}
@@ -75,13 +78,15 @@ def adapt_deliveries(
         rewritten_paths = added_paths.intersection(block.path for block in removed)
         absent_ids = {block.id for block in removed} - restored.keys()
         renamed_ids = {block.id for block in removed} - absent_ids
+        own = (item for item in reverts if not removed_ids.isdisjoint(x.id for x in item.dropped))
+        own_ids = {block.id for item in own for block in item.restored}
         replaced_ids = [
             key
             for key, block in restored.items()
             if key in added_ids
             or key in renamed_ids
             or block.path in rewritten_paths
-            or match_globs(delivery.replaced_globs, [block.path])
+            or (key in own_ids and match_globs(delivery.replaced_globs, [block.path]))
         ]
         removals = [key for key in delivery.removals if key not in absent_ids]
         removals += (key for key in replaced_ids if key not in removed_ids)
@@ -116,8 +121,8 @@ def check_revert(
     kept = [x for x in revert.restored if x.id not in added_ids and _has_block(blocks, x)]
     return report_examples(
         "invalid_change",
-        f"The delivery replaces files that {revert.name!r} has removed, and does not state whether "
-        "it also replaces those which that revert has restored",
+        f"The delivery does not state whether it replaces these files, which {revert.name!r} has "
+        "restored",
         (describe_path(block.path) for block in _iterate_contested(deliveries, revert, kept)),
         "If it does, commit it with --remove GLOB for them.",
     )
@@ -129,6 +134,7 @@ def _iterate_contested(
     """Yield each of `kept` whose replacement in the reverted delivery is replaced again.
 
     That is the file at its path, else the files in its directory, and else any unpaired file.
+    If the reverted delivery has emptied its directory, a new file there may replace it too.
     """
     if not kept:
         return
@@ -143,14 +149,16 @@ def _iterate_contested(
     directories = set(map(dirname, paths - restored_paths))
     replaced_directories = set(map(dirname, replaced_paths - restored_paths))
     unpaired = replaced_directories.difference(map(dirname, restored_paths - paths))
+    selecting_globs = tuple(glob for delivery in deliveries for glob in delivery.replaced_globs)
+    refilled = set(map(dirname, added_paths)) - {""}
     for block in kept:
         if block.path in paths:
             is_contested = block.path in replaced_paths
         elif dirname(block.path) in directories:
             is_contested = dirname(block.path) in replaced_directories
         else:
-            is_contested = bool(unpaired)
-        if is_contested:
+            is_contested = bool(unpaired) or dirname(block.path) in refilled
+        if is_contested or match_globs(selecting_globs, [block.path]):
             yield block
 
 

@@ -131,7 +131,8 @@ def test_rolling_window_commits_while_a_replica_is_down(cluster):
     copy_table(primary, replica)
     with stop_worker(cluster, "w1"):
         DeltaTable(primary).delete("batch = 1")
-        cluster.client.commit_dataset("window", expect_rows=3 * ROW_COUNT)
+        version = DeltaTable(primary).version()
+        cluster.client.commit_dataset("window", expect_rows=3 * ROW_COUNT, table_versions=version)
     check_batches(cluster, "window", 2, 3, 4)
 
 

@@ -40,7 +40,7 @@ async def check_order(
 ) -> OrderCheck:
     """`deliveries` are as they were stated. A stated parent shows that no commit is unknown."""
     request, blocks = difference.request, difference.blocks
-    has_parent = bool(request.stated_parent) or any(item.parent for item in deliveries)
+    has_parent = any(item.parent for item in deliveries)
     has_full_list = any(item.is_full_list for item in deliveries)
     counts = {request.expect_rows, deliveries[-1].row_count} - {None}
     is_counted = counts == {blocks.row_count} and not has_full_list
@@ -52,9 +52,11 @@ async def check_order(
         found = await asyncio.to_thread(check_revert, deliveries, revert, blocks)
         settled += [revert.name] if found or has_full_list else ()
         obstacles += () if is_counted else found
-    if has_parent:
+    # A producer may copy the latest id into its header, so only the option confirms kept blocks.
+    if request.stated_parent or (has_parent and has_full_list):
         return OrderCheck([], tuple(settled))
-    obstacles = obstacles or await _check_later_commits(repository, deliveries, difference)
+    if not (obstacles or has_parent):
+        obstacles = await _check_later_commits(repository, deliveries, difference)
     remedy = f"To commit it as it is, pass --parent {difference.dataset.latest_snapshot}."
     return OrderCheck(
         [Obstacle(item.code, f"{item.message} {remedy}", item.paths) for item in obstacles],

@@ -87,12 +87,12 @@ def check_night(repository: Repository, request: RunRequest) -> CommitOutcome | 
             "rows. Run that night first, or pass --expect-rows or a whole list."
         )
         return create_refusal(repository, dataset.name, "out_of_order", message)
-    if request.night is None or request.commit.stated_parent:
+    if request.night is None or (request.commit.stated_parent and not committed):
         return None
-    targets = [  # a commit by hand counts too, if it is named like a night
-        replace(item, night=item.delivery)
-        if not item.night and has_same_form(item.delivery, request.night)
-        else item
+    # A commit by hand counts too, if it is named like a night.
+    names = {name for name in dataset.deliveries if has_same_form(name, request.night)}
+    targets = [
+        replace(item, night=item.delivery) if not item.night and item.delivery in names else item
         for item in _list_targets(repository, dataset.name)
     ]
     if message := decisions.find_night_conflict(targets, request.night, committed) or "":
