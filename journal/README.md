@@ -9,6 +9,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | Decision | State |
 |---|---|
 | [Commits of explicit deliveries](explicit-commits.md) | Current |
+| [One check for every source of a commit](stated-commits.md) | Current |
 | [The time of a commit, against 0.5.0](commit-time.md) | Current |
 | [Delivery files, their uploads and the writer](delivery-files.md) | Current |
 | [The check for a forgotten commit, and hidden files](submission-check.md) | Current |

@@ -10,6 +10,18 @@ A test may change only as far as a changed rule requires. Each entry names the t
 
 ## Commits
 
+- A delivery file needs its end line or a row count. `protocol/test_delivery_files.py` requires the refusal without both. `test_delivery_uploads.py`,
+  `test_dataset_history.py` and `store/test_cluster_restore.py` add the line to their files.
+- A glob without a match needs a statement. One scenario of `deliveries.txt` now requires the refusal, and then passes with a count.
+- `--remove` may accompany a delivery file. `test_reports.py` and `test_delivery_commits.py` test the contradiction with `name` instead.
+- The remedy after a revert is `--remove`, and no longer an edit. `test_held_deliveries.py` follows it, and requires the same rows.
+- An empty incremental list beside unlisted files needs a count. `test_list_histories.py` states one in its second attempt, with the same seeds and checks.
+- The nightly script supplies no predecessor. Two tests in `test_nightly_script.py` and `test_night_order.py`, whose nights run beside a later night's file, pass `--previous`.
+  The first also requires the refusal without it.
+- Without a stated version, a commit waits for every copy. Several cases of `test_table_versions.py` and its helper, two of `test_table_shards.py`, and
+  `test_rolling_window_commits_while_a_replica_is_down` state the version, start the copy, or require `silent_members`. Their rows are the same.
+- A new plain file beside a table needs a count. Three tests of `test_table_shards.py` state it or require the refusal. One of them had asserted the wrong rows.
+
 ## Runs and holds
 
 A correction, wider limits and a model's deletion no longer end a hold. These tests relied on one of them:
