@@ -16,6 +16,9 @@ from fewround.tls import create_client_context
 
 REPLACEMENT_TIMEOUT_SECONDS = 60
 
+# Five years of 50 models on 800 workers take 9 GiB. etcd allocates only what it uses.
+QUOTA_BYTES = 16 * 2**30
+
 
 class TlsFiles(Struct, frozen=True):
     ca_file: str
@@ -48,6 +51,7 @@ def create_etcd_settings(
         "pre-vote": True,  # a member that returns from a pause does not force an election
         # etcd keeps this many writes in memory, deleted ones included. The default is 100,000.
         "snapshot-count": 1000,
+        "quota-backend-bytes": QUOTA_BYTES,
         "logger": "zap",
         "log-level": "error",  # with TLS, etcd logs a warning for each request to its gateway
     }
