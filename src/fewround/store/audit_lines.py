@@ -23,6 +23,9 @@ _RECOVERABLE_EVENTS = frozenset(
         "result_refused",
         "result_failed",
         "store_confirmed",
+        "worker_retired",
+        "drain_started",
+        "drain_undone",
     )
 )
 
@@ -45,7 +48,8 @@ def is_decision(line: AuditLine | None) -> bool:
     """Return whether the loss of this line's write would go unnoticed.
 
     A lost submission, cancellation or refusal shows as an unknown or unfinished job or run, and a
-    lost deletion of a job only takes space. These writes must succeed while workers are down.
+    lost deletion of a job only takes space. The status shows a lost drain or retirement. These
+    writes must succeed while workers are down.
     """
     if not line or line["event"] in _RECOVERABLE_EVENTS:
         return False

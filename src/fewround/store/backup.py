@@ -52,7 +52,8 @@ from fewround.store.records import (
 from fewround.store.verification import select_entries, verify_entries
 
 _LOCAL_HEADER_BYTES = 30  # of a ZIP member, without its name
-_ENTRY_OVERHEAD_BYTES = 256  # an estimate for indexes and partly used pages
+_ENTRY_OVERHEAD_BYTES = 256  # its key, and the database's own fields
+_PAGE_BYTES = 4096
 _MEMBER_SUFFIX = ".entry"  # a ZIP member whose name ends with a slash is a directory
 
 
@@ -121,7 +122,7 @@ async def restore_backup(
     if store.has_write_limit and (split_values := _split_large_records(values)):
         # Otherwise the format stays, so that the release that wrote the backup can lead again.
         values, head = values | split_values, replace(head, format_version=STORE_FORMAT_VERSION)
-    await store.check_capacity(sum(len(x) + _ENTRY_OVERHEAD_BYTES for x in values.values()))
+    await store.check_capacity(sum(map(_bound_stored_bytes, values.values())))
     damaged_keys = [x for x in keys if not (HEAD_KEY.startswith(x) or x.startswith(ALL_PREFIXES))]
     await _write_head(store, replace(head, is_restoring=True), (*ALL_PREFIXES, *damaged_keys))
     try:
@@ -210,6 +211,12 @@ def _split_large_records(values: Mapping[str, bytes]) -> dict[str, bytes]:
             entries[key], blobs = encode_record(key, value)
             entries.update(split_blobs(blobs))
     return entries
+
+
+def _bound_stored_bytes(value: bytes) -> int:
+    """Return the most that an entry takes. A page is half full, and a leaf has two entries."""
+    byte_count = len(value) + _ENTRY_OVERHEAD_BYTES
+    return byte_count + min(byte_count, _PAGE_BYTES // 2)
 
 
 def _create_restored_head(source: Head, current: Head | None) -> Head:

@@ -184,7 +184,7 @@ class FencedStore:
                 self.check_unanswered(request.receipt_id)
                 receipt_ids = *receipt_ids, request.receipt_id
         lines = list(filter(None, (line, *further_audit_lines)))
-        has_decision, is_effect = any(map(is_decision, lines)), bool(line)
+        has_decision, is_effect = any(map(is_decision, lines)), bool(lines)
         use_reserve = use_reserve or not (records or _has_exchange_log(blobs))
         expired_ids = list_expired_receipts(self.receipts)
         receipts = dict.fromkeys((x for x in receipt_ids if x not in self.receipts), time.time())

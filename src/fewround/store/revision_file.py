@@ -1,14 +1,16 @@
 """The latest revision of the coordinator's store that this node has seen."""
 
 import asyncio
+import os
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 import structlog
 import xxhash
 
-from fewround.files import write_atomically
+from fewround.files import sync_directory, write_atomically
 from fewround.protocol.datasets import StoreRevision
 
 REVISION_FILE_NAME = "store-mark.json"  # in a node's state directory
@@ -63,11 +65,20 @@ class RevisionFile:
         asyncio.get_running_loop().run_in_executor(self._executor, self._save_revision)
         return True
 
-    async def wait_for_save(self) -> None:
-        """Return once `latest` is on disk, or its write has failed."""
-        await asyncio.get_running_loop().run_in_executor(self._executor, self._save_revision)
+    async def wait_for_save(self) -> bool:
+        """Return whether a restart can no longer report a revision before `latest`."""
+        return await asyncio.get_running_loop().run_in_executor(self._executor, self._replace_file)
 
-    def _save_revision(self) -> None:
+    def _replace_file(self) -> bool:
+        """A full disk loses the earlier revision too, so that this node confirms no store."""
+        if self._save_revision():
+            return True
+        with suppress(OSError):
+            self._path.unlink()
+            sync_directory(self._path.parent)
+        return not os.path.isfile(self._path)  # noqa: PTH113 (`Path.is_file` can raise)
+
+    def _save_revision(self) -> bool:
         store_revision = self.latest
         try:
             if store_revision and store_revision != self._saved_revision:
@@ -76,3 +87,5 @@ class RevisionFile:
                 self._saved_revision = store_revision
         except OSError as error:  # the other nodes still detect an old store
             logger.warning("revision_not_saved", error=str(error))
+            return False
+        return True

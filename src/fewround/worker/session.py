@@ -193,8 +193,8 @@ class Session:
             raise ConnectionError("a later leader has replaced this coordinator")
 
     async def _acknowledge_revision(self, revision: int) -> None:
-        await self._worker.revision_file.wait_for_save()
-        await self._send_message(RevisionReply(revision))
+        if await self._worker.revision_file.wait_for_save():
+            await self._send_message(RevisionReply(revision))
 
     def _record_leader_state(self, leader_state: LeaderState) -> None:
         worker = self._worker

@@ -22,7 +22,11 @@ def test_no_set_of_workers_confirms_an_image_that_lacks_a_confirmed_write(seed):
     generator = random.Random(seed)
     workers = list("abcdef"[: generator.randint(1, 6)])
     holders = quorums.Holders(frozenset(workers), generator.randint(1, 3))
-    images, seen, confirmed = [(quorums.create_quorum(*holders),)], dict.fromkeys(workers, 0), 0
+    images, seen, confirmed = (
+        [(quorums.create_quorum(holders.workers, holders),)],
+        dict.fromkeys(workers, 0),
+        0,
+    )
     for _ in range(60):
         followers, saved = {x for x in workers if generator.random() < 0.7}, images[-1]
         savers = {x for x in followers if generator.random() < 0.9}
@@ -33,7 +37,8 @@ def test_no_set_of_workers_confirms_an_image_that_lacks_a_confirmed_write(seed):
         elif len(saved) == 1 and generator.random() < 0.5:
             if generator.random() < 0.3:  # workers are retired and added
                 members = generator.sample(workers, generator.randint(1, len(workers)))
-                holders = holders._replace(workers=frozenset(members))
+                draining = frozenset(generator.sample(workers, generator.randint(0, 1)))
+                holders = holders._replace(workers=frozenset(members), draining_workers=draining)
             images.append((saved[0], quorums.plan_quorum(saved[0], holders, followers)))
         else:
             images.append(saved)
@@ -46,15 +51,25 @@ def test_no_set_of_workers_confirms_an_image_that_lacks_a_confirmed_write(seed):
 
 @pytest.mark.parametrize(("worker_count", "replica_count"), [(2, 2), (3, 2), (3, 3), (6, 3)])
 def test_any_workers_that_could_have_all_rows_confirm_a_write(worker_count, replica_count):
-    quorum = quorums.create_quorum(set(range(worker_count)), replica_count)
+    holders = quorums.Holders(frozenset(range(worker_count)), replica_count)
+    quorum = quorums.create_quorum(holders.workers, holders)
     for workers in list_subsets(range(worker_count)):
         if len(workers) * replica_count >= worker_count:
             assert quorums.can_confirm_write([quorum], workers)
 
 
+def test_writes_continue_without_the_larger_zone_and_without_drained_workers():
+    zones = dict(zip("abcdef", "xxxxxy", strict=True))
+    holders = quorums.Holders(frozenset(zones), 2, zones)
+    assert quorums.can_confirm_write([quorums.create_quorum(holders.workers, holders)], {"f"})
+    holders = quorums.Holders(frozenset(zones), 2, draining_workers=frozenset("abcd"))
+    quorum = quorums.create_quorum(holders.workers, holders)
+    assert quorums.can_confirm_write([quorums.plan_quorum(quorum, holders, set(zones))], {"f"})
+
+
 def test_quorum_follows_workers_that_leave_one_at_a_time():
     holders = quorums.Holders(frozenset(range(800)), 2)
-    quorum = quorums.create_quorum(*holders)
+    quorum = quorums.create_quorum(holders.workers, holders)
     for count in range(800, 0, -1):
         quorum = quorums.plan_quorum(quorum, holders, set(range(count)))
         assert quorums.can_confirm_write([quorum], set(range(count)))

@@ -226,6 +226,8 @@ async def _handle_write(request: web.Request, route: Route, leader: Leader) -> w
         raise
     if receipt_id:
         await repository.save_receipt(receipt_id)
+    if route.has_receipt and leader.is_serving:
+        await leader.acknowledgements.update_quorum()
     return response
 
 

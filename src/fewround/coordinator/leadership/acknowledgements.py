@@ -7,12 +7,15 @@ from collections.abc import Callable, Set
 from contextlib import suppress
 from typing import NoReturn
 
+from fewround.coordinator.connections.worker_settings import WorkerSettings
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leadership.quorums import (
+    Holders,
     can_confirm_store,
     can_confirm_write,
     create_quorum,
     find_holders,
+    is_blocked_by_retired_workers,
     plan_quorum,
 )
 from fewround.errors import abbreviate_names
@@ -25,6 +28,7 @@ from fewround.store.repository import Repository
 _RECORD_NAME = "all/"
 _CHECK_SECONDS = 0.1
 _RETRANSMISSION_SECONDS = 1.0
+_CHANGE_TIMEOUT_SECONDS = 2.0
 _RESPONSE_TIMEOUT_SECONDS = 20.0  # below the time after which a client repeats a stalled request
 
 
@@ -34,29 +38,38 @@ class Acknowledgements:
     def __init__(
         self,
         repository: Repository,
+        settings: WorkerSettings,
         list_followers: Callable[[], Set[str]],
         send_message: Callable[[str, CoordinatorMessage], int],
     ) -> None:
         self._repository = repository
+        self._settings = settings
         self._list_followers = list_followers
         self._send_message = send_message
         self._saved_revisions: dict[str, int] = {}  # by worker
         self._request_times: dict[str, float] = {}  # of each unanswered `RevisionRequest`
         self._confirmed_revision = 0
         self._has_reply = asyncio.Event()
+        self._has_disconnection = asyncio.Event()
+        self._change_lock = asyncio.Lock()
+        self._change_revision = repository.store_revision.revision  # it has the saved quorums
 
     @property
     def quorums(self) -> tuple[Quorum, ...]:
         """The quorum of a write. During a change, the earlier one precedes it, and counts too."""
-        saved: tuple[Quorum, ...] | None
-        saved = self._repository.get_records(QUORUM_PREFIX).get(_RECORD_NAME)
-        return saved or (create_quorum(*find_holders(self._repository.datasets.values())),)
+        if saved := self._get_saved_quorums():
+            return saved
+        holders = self._find_holders()
+        return (create_quorum(holders.workers, holders),)
 
     def can_confirm_store(self, workers: Set[str]) -> bool:
         return can_confirm_store(self.quorums, workers)
 
     def record_connection(self, worker: str) -> None:
         self._request_times.pop(worker, None)
+
+    def record_disconnection(self) -> None:
+        self._has_disconnection.set()
 
     def record_reply(self, worker: str, revision: int) -> None:
         self._request_times.pop(worker, None)
@@ -78,36 +91,58 @@ class Acknowledgements:
             self.check_followers()
             if time.monotonic() > deadline:
                 raise _create_error(self.quorums[0], self._list_savers(revision))
-            await self._wait_for_reply()
+            await _wait_for_event(self._has_reply)
 
     async def maintain_quorum(self, is_serving: Callable[[], bool]) -> NoReturn:
         """Follow the holders and their connections, and spread decisions that nobody awaits."""
-        change_revision = self._repository.store_revision.revision
         while True:
-            await asyncio.sleep(_CHECK_SECONDS)
-            if not is_serving():
-                continue
-            self._poll_revision(self._repository.decision_revision)
-            saved = self._repository.get_records(QUORUM_PREFIX).get(_RECORD_NAME)
-            present, *successors = planned = self.quorums
-            if not successors:
-                holders = find_holders(self._repository.datasets.values())
-                successor = plan_quorum(present, holders, self._list_followers())
-                planned = planned if successor == present else (present, successor)
-            elif self._poll_revision(change_revision):
-                planned = tuple(successors)
-            if planned != saved and (saved or present.workers):
-                with suppress(StoreFullError):  # the next iteration tries again
-                    await _save_quorums(self._repository, planned, saved)
-                    change_revision = self._repository.store_revision.revision
+            await _wait_for_event(self._has_disconnection)
+            if is_serving():
+                self._poll_revision(self._repository.decision_revision)
+                await self._advance_change()
+
+    async def update_quorum(self) -> None:
+        """Finish any change that is due, so that a drained worker can be stopped at once."""
+        deadline = time.monotonic() + _CHANGE_TIMEOUT_SECONDS
+        while await self._advance_change() and time.monotonic() < deadline:
+            if not self._poll_revision(self._change_revision):
+                await _wait_for_event(self._has_reply)
 
     async def reset_quorum(self) -> None:
         """Let the followers replace a quorum that an operator has declared to be gone."""
-        followers = self._list_followers()
-        if followers and not can_confirm_write(self.quorums, followers):
-            holders = find_holders(self._repository.datasets.values())
-            quorum = create_quorum(holders.workers & followers or followers, holders.replica_count)
-            await _save_quorums(self._repository, (quorum,))
+        async with self._change_lock:
+            followers, holders = self._list_followers(), self._find_holders()
+            if followers and not can_confirm_write(self.quorums, followers):
+                quorum = create_quorum(holders.workers & followers or followers, holders)
+                await _save_quorums(self._repository, (quorum,))
+
+    async def _advance_change(self) -> bool:
+        """Make the next write of a change, if one is due. Return whether another can follow."""
+        async with self._change_lock:
+            followers, holders = self._list_followers(), self._find_holders()
+            present, *successors = planned = self.quorums
+            if is_blocked_by_retired_workers(planned, holders, followers):
+                planned = (create_quorum(holders.workers & followers or holders.workers, holders),)
+            elif not successors:
+                successor = plan_quorum(present, holders, followers)
+                planned = planned if successor == present else (present, successor)
+            elif self._poll_revision(self._change_revision):
+                planned = tuple(successors)
+            saved = self._get_saved_quorums()
+            if planned == saved or not (saved or present.workers):
+                return bool(successors) and can_confirm_write(planned, followers)
+            with suppress(StoreFullError):  # the next call tries again
+                await _save_quorums(self._repository, planned)
+                self._change_revision = self._repository.store_revision.revision
+                return True
+            return False
+
+    def _get_saved_quorums(self) -> tuple[Quorum, ...] | None:
+        return self._repository.get_records(QUORUM_PREFIX).get(_RECORD_NAME)
+
+    def _find_holders(self) -> Holders:
+        datasets, settings = self._repository.datasets.values(), self._settings
+        return find_holders(datasets, settings.zones, settings.draining_workers)
 
     def _poll_revision(self, revision: int) -> bool:
         """Return whether a quorum has saved `revision`. If not, ask the workers that lack it."""
@@ -130,11 +165,12 @@ class Acknowledgements:
     def _list_savers(self, revision: int) -> set[str]:
         return {worker for worker, saved in self._saved_revisions.items() if saved >= revision}
 
-    async def _wait_for_reply(self) -> None:
-        self._has_reply.clear()
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_CHECK_SECONDS):
-                await self._has_reply.wait()
+
+async def _wait_for_event(event: asyncio.Event) -> None:
+    event.clear()
+    with suppress(TimeoutError):
+        async with asyncio.timeout(_CHECK_SECONDS):
+            await event.wait()
 
 
 def _create_error(quorum: Quorum, present: Set[str]) -> ApiError:
@@ -148,9 +184,5 @@ def _create_error(quorum: Quorum, present: Set[str]) -> ApiError:
 
 
 @serialize_write
-async def _save_quorums(
-    repository: Repository, quorums: tuple[Quorum, ...], *expected: tuple[Quorum, ...] | None
-) -> None:
-    """Write nothing if `expected` is given, and is no longer the saved record."""
-    if expected in ((), (repository.get_records(QUORUM_PREFIX).get(_RECORD_NAME),)):
-        await repository.write_records({QUORUM_PREFIX + _RECORD_NAME: quorums}, use_reserve=True)
+async def _save_quorums(repository: Repository, quorums: tuple[Quorum, ...]) -> None:
+    await repository.write_records({QUORUM_PREFIX + _RECORD_NAME: quorums}, use_reserve=True)

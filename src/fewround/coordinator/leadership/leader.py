@@ -5,6 +5,7 @@ import time
 from collections import defaultdict
 from collections.abc import Coroutine, Mapping
 from contextlib import suppress
+from contextvars import Context
 from enum import IntEnum, auto
 from functools import partial
 from typing import Any, Literal, TypeVar
@@ -154,7 +155,7 @@ class Leader:
         self.listening_since = listening_since
         self._admitted: dict[str, WorkerConnection] = {}
         self.acknowledgements = Acknowledgements(
-            repository, self._list_followers, self._send_message
+            repository, self.workers, self._list_followers, self._send_message
         )
         self._newer_node = repository.newer_node  # a node that has seen a later state of the store
         self._has_later_revision = bool(self._newer_node)  # or else this leadership has ended
@@ -267,6 +268,7 @@ class Leader:
             del self._admitted[connection.name]
             self._outdated_workers.discard(connection.name)
             self.shared.remove_worker(connection.name)
+            self.acknowledgements.record_disconnection()
             self.driver.handle_event(WorkerDisconnected(connection.name))
 
     def broadcast_leader_state(self) -> None:
@@ -348,7 +350,7 @@ class Leader:
         def record_failure(task: asyncio.Task[_Result]) -> None:
             self._is_ended |= not task.cancelled() and task.exception() is not None
 
-        task = self._tasks.create_task(coroutine)
+        task = self._tasks.create_task(coroutine, context=Context())  # not that of a request
         task.add_done_callback(record_failure)
         return task
 

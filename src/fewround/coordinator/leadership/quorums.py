@@ -5,9 +5,11 @@ of them. So each set that can confirm a store has a worker that saw each confirm
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Sequence, Set
 from typing import NamedTuple
 
+from fewround.placement.zones import NO_ZONES, Zones
 from fewround.store.records import DatasetRecord, Quorum
 
 _MINIMUM_SIZE = 2  # with one worker left, its crash would stop all writes
@@ -15,10 +17,12 @@ _SHRINK_SHARE = 0.75  # a quorum shrinks to its followers once they are at most 
 
 
 class Holders(NamedTuple):
-    """The workers with committed files on their own disks, and the highest replica count."""
+    """The workers with committed files on their own disks, and which of them may stop at once."""
 
     workers: frozenset[str]
-    replica_count: int
+    replica_count: int  # the highest of any dataset
+    zones: Zones = NO_ZONES
+    draining_workers: frozenset[str] = frozenset()
 
 
 def list_committed_members(datasets: Iterable[DatasetRecord]) -> frozenset[str]:
@@ -29,16 +33,24 @@ def list_committed_members(datasets: Iterable[DatasetRecord]) -> frozenset[str]:
     )
 
 
-def find_holders(datasets: Iterable[DatasetRecord]) -> Holders:
+def find_holders(
+    datasets: Iterable[DatasetRecord], zones: Zones, draining_workers: frozenset[str]
+) -> Holders:
     """A shared dataset has none, since all of its workers may be replaced at once."""
     local = [dataset for dataset in datasets if dataset.latest_snapshot and not dataset.shared]
     replica_count = max((dataset.replica_count for dataset in local), default=1)
-    return Holders(list_committed_members(local), replica_count)
+    return Holders(list_committed_members(local), replica_count, zones, draining_workers)
 
 
-def create_quorum(workers: Set[str], replica_count: int) -> Quorum:
-    """A write needs half of `workers`, or fewer if fewer can have a replica of each block."""
-    return Quorum(frozenset(workers), math.ceil(len(workers) / max(replica_count, 2)))
+def create_quorum(workers: Set[str], holders: Holders) -> Quorum:
+    """A write needs half of `workers`, or fewer if fewer can have a replica of each block.
+
+    It never needs the largest of several zones.
+    """
+    write_count = min(math.ceil(len(workers) / 2), len(workers) // holders.replica_count or 1)
+    zone_sizes = Counter(filter(None, map(holders.zones.get, workers))).values()
+    remaining_count = len(workers) - max(zone_sizes, default=0)
+    return Quorum(frozenset(workers), min(write_count, remaining_count or write_count))
 
 
 def can_confirm_write(quorums: Sequence[Quorum], workers: Set[str]) -> bool:
@@ -50,11 +62,25 @@ def can_confirm_store(quorums: Sequence[Quorum], workers: Set[str]) -> bool:
     return len(quorums[-1].workers - workers) < max(quorums[-1].write_count, 1)
 
 
+def is_blocked_by_retired_workers(
+    quorums: Sequence[Quorum], holders: Holders, followers: Set[str]
+) -> bool:
+    """A retirement states that a worker is gone for good, so no write waits for it."""
+    retired = frozenset().union(*(quorum.workers for quorum in quorums)) - holders.workers
+    is_blocked = not can_confirm_write(quorums, followers)
+    return is_blocked and can_confirm_write(quorums, retired | followers)
+
+
 def plan_quorum(present: Quorum, holders: Holders, followers: Set[str]) -> Quorum:
     """Return the successor of `present`, or `present` if `followers` could not confirm a change."""
-    following = holders.workers & followers
+    following = holders.workers & followers - holders.draining_workers
     workers = following | (present.workers & holders.workers) or holders.workers
-    if _MINIMUM_SIZE <= len(following) <= _SHRINK_SHARE * len(workers):
+    is_reduced = len(following) <= _SHRINK_SHARE * len(workers)
+    if len(following) >= _MINIMUM_SIZE and (
+        is_reduced or not can_confirm_store([present], followers)
+    ):
         workers = following
-    planned = create_quorum(workers, holders.replica_count)
+    if len(staying := workers - holders.draining_workers) >= _MINIMUM_SIZE:
+        workers = staying
+    planned = create_quorum(workers, holders)
     return planned if can_confirm_write((present, planned), followers) else present
