@@ -1,5 +1,6 @@
 """A node's log and its watchdog."""
 
+import errno
 import json
 import os
 import signal
@@ -82,6 +83,24 @@ def test_stalled_log_drops_and_counts_lines(monkeypatch):
     os.close(writer)
     assert line["event"] == "log_lines_dropped"
     assert lines == list(range(3000 - line["line_count"]))
+
+
+def test_log_lines_wait_for_a_full_disk(monkeypatch):
+    reader, writer = os.pipe()
+    errors, write = [OSError(errno.ENOSPC, "full")] * 2, os.write
+
+    def write_after_errors(descriptor, content):
+        if descriptor == writer and errors:
+            raise errors.pop()
+        return write(descriptor, content[:3])
+
+    monkeypatch.setattr(os, "write", write_after_errors)
+    log_file = log_output.ThreadedLogFile(writer, "node")
+    for line in (b"first\n", b"second\n"):
+        log_file.write(line)
+    with os.fdopen(reader) as pipe:
+        assert [pipe.readline(), pipe.readline(), errors] == ["first\n", "second\n", []]
+    os.close(writer)
 
 
 def test_node_that_computes_without_its_event_loop_ends():

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.blocks.scanning.scanner import Scanner
+from fewround.coordinator.commits.keys import resolve_key
 from fewround.coordinator.commits.transaction import commit_dataset
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.submission_digests import has_submission_digest
@@ -63,9 +64,13 @@ def test_keys_become_names_in_commit_order(dataset):
 
 @pytest.mark.parametrize("key", ["m@2", "m@3"], ids=["committed", "unchanged"])
 def test_expiry_frees_an_earlier_key(dataset, key):
-    dataset.run(dataset.open_repository().delete_commit_key("plain", key))
-    names = set(dataset.open_repository().datasets["plain"].deliveries)
-    assert names == {"m@1", "m@2", "m@3", "unchanged", "committed"} - {key}
+    expected = dataset.open_repository().datasets["plain"].deliveries
+    dataset.run(dataset.open_repository().expire_commit_key("plain", key))
+    record = dataset.open_repository().datasets["plain"]
+    assert [(name, item.snapshot) for name, item in record.deliveries.items()] == [
+        (name, item.snapshot) for name, item in expected.items()
+    ]
+    assert resolve_key(record, key, None) == f"{key}~2"
 
 
 def test_removed_blocks_do_not_count_as_new_files(dataset):

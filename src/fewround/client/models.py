@@ -225,6 +225,9 @@ class ModelMethods(Connection):
         )
 
         path = Path(directory, result["model"], f"{result['delivery']}.json")
+        if "/" in (name := result["delivery"]):  # an idempotency key of an earlier release
+            message = f"Delivery {name!r} has no valid file name. Save its result with"
+            raise ClientError("conflict", f"{message} `fewround show {result['job_id']} --output`.")
         if result["is_expired"] and has_job_result(path, result["job_id"]):
             return
         content = self.download_model_result(result["model"], result["delivery"])

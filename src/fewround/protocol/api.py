@@ -73,7 +73,8 @@ class CommitRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     request_id: RequestId | None = None  # a job's commit has the job's id
 
     def __post_init__(self) -> None:
-        check_delivery_name(self.name)
+        for name in (self.name, *(delivery.name for delivery in self.deliveries)):
+            check_delivery_name(name)
         if (self.deliveries or self.delivery_files) and (
             names := [name for name in _RESOLVER_FIELDS if getattr(self, name)]
         ):

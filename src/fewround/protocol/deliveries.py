@@ -1,5 +1,6 @@
 """A producer's statement of the next snapshot, and the record that a commit keeps of it."""
 
+import re
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -8,7 +9,8 @@ from fewround.protocol.schema import DatasetName, RowCount
 
 BlockId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 # One path component, because a name is also part of `_retained/NAME/` and of `NAME.json`.
-DeliveryName = Annotated[str, Meta(pattern=r"\A[^./\x00-\x1f][^/\x00-\x1f]{0,199}\Z")]
+_NAME_PATTERN = r"\A[^./\x00-\x1f][^/\x00-\x1f]{0,199}\Z"
+DeliveryName = Annotated[str, Meta(pattern=_NAME_PATTERN)]
 _SnapshotId = Annotated[str, Meta(min_length=1, max_length=200)]
 _MAXIMUM_NAME_BYTES = 250  # of the 255 that a file's name can have, ".json" takes the rest
 RETAINED_DIRECTORY = "_retained"
@@ -18,6 +20,11 @@ RowIdentity = Literal["all_columns", "none"]
 
 def check_delivery_name(name: str | None) -> None:
     """Raise `ValueError` for a `DeliveryName` that `--snapshot` or a file system could not take."""
+    if name is not None and not re.match(_NAME_PATTERN, name):
+        raise ValueError(
+            f"The name {name[:200]!r} must have 1 to 200 characters, no slash and no control "
+            "character, and must not begin with a dot"
+        )
     if name == "latest":
         raise ValueError("`name` must not be 'latest', which stands for the latest snapshot")
     if name and len(name.encode(errors="replace")) > _MAXIMUM_NAME_BYTES:
@@ -77,6 +84,7 @@ class DeliveryRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_superseded: bool = False
     is_resolved: bool = False  # a resolver made it, so `digest` is that of the request's options
     reverts: str | None = None
+    is_key_expired: bool = False  # the job whose idempotency key named it has expired
     added_ids: bytes = b""  # only if `is_superseded`: those of its added blocks, 16 bytes each
     night: str | None = None  # that of the run which committed it
     has_stated_name: bool = False  # of a resolver's delivery: `name` is no idempotency key

@@ -26,7 +26,6 @@ from fewround.store.records import (
     DatasetRecord,
     KeyedCommit,
     SnapshotRecord,
-    format_commit_key,
     format_sequence_key,
 )
 from fewround.store.refusals import RefusalLog, remove_messages
@@ -154,27 +153,15 @@ class DatasetRepository(JobRepository):
         self.refusals.records[key] = record if is_whole else short_record
 
     @serialize_write
-    async def delete_commit_key(self, name: str, idempotency_key: str) -> None:
-        """Free the name of a resolver's delivery for another commit, unless a chain has it."""
+    async def expire_commit_key(self, name: str, delivery_name: str) -> None:
+        """Let the idempotency key of a resolver's delivery make another commit."""
         dataset = self._datasets[name]
-        delivery = dataset.deliveries.get(idempotency_key)
-        links = (item.previous for item in dataset.deliveries.values())
-        if not delivery or not delivery.is_resolved or delivery.previous or delivery.name in links:
-            return
-        record, records = dataset.snapshots[delivery.snapshot], {}
-        keys = [format_commit_key(name, idempotency_key)]  # its key before format 5
-        if record.idempotency_key == idempotency_key:
-            record = replace(record, idempotency_key=None)
-            records[format_sequence_key(SNAPSHOT_PREFIX, name, record.sequence)] = record
-        keys.append(format_sequence_key(DELIVERY_PREFIX, name, delivery.sequence))
-        await self._store.write(records, {}, keys)
-        self._datasets[name] = replace(
-            dataset,
-            snapshots=dataset.snapshots | {delivery.snapshot: record},
-            deliveries={
-                key: item for key, item in dataset.deliveries.items() if item is not delivery
-            },
-        )
+        if (delivery := dataset.deliveries[delivery_name]).is_resolved:
+            delivery = replace(delivery, is_key_expired=True)
+            key = format_sequence_key(DELIVERY_PREFIX, name, delivery.sequence)
+            await self._store.write({key: [delivery]}, {})
+            deliveries = dataset.deliveries | {delivery_name: delivery}
+            self._datasets[name] = replace(dataset, deliveries=deliveries)
 
     async def _save_dataset(self, dataset: DatasetRecord) -> None:
         await self._store.write(create_dataset_records(dataset), {})

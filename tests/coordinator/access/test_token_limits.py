@@ -188,6 +188,18 @@ def test_no_field_of_a_model_or_a_run_reaches_another_dataset(world):
         assert status_code == 409 and "in use for another dataset" in text
 
 
+def test_a_token_that_cannot_register_a_model_learns_no_name(world):
+    client, messages = create_client(world.cluster, "scheduler"), set()
+    if "nights" not in world.cluster.client.list_datasets():
+        world.cluster.client.create_dataset("nights", 1)
+    for name in (world.other.get_name("a"), "unused"):
+        with pytest.raises(ClientError) as caught:
+            client.create_model(name, "nights", FORMULA)
+        messages.add(str(caught.value))
+    assert len(messages) == 1
+    assert client.get_status()["workers"] == []  # its only worker is one of other datasets
+
+
 def test_a_listed_dataset_that_is_absent_reveals_no_other(world):
     status_code, text = send_limited_request(world, "GET", "/v1/datasets/absent")
     assert status_code == 404 and "secret" not in text

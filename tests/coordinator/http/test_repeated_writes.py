@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from fewround.client.errors import CommitRefusedError
 from fewround.configuration import NamedToken
 from fewround.coordinator.http.middleware import ROUTES
 from fewround.coordinator.server import create_application
@@ -110,6 +111,18 @@ def test_each_tag_can_be_deleted(cluster, tag):
     cluster.client.tag_snapshot("claims", tag)
     cluster.client.delete_tag("claims", tag)
     assert cluster.client.get_history("claims")["snapshots"][0]["tags"] == []
+
+
+def test_delivery_cannot_take_the_name_of_a_tag_or_an_invalid_one(cluster):
+    cluster.client.tag_snapshot("claims", "audit")
+    with pytest.raises(CommitRefusedError, match="tag"):
+        cluster.client.commit_dataset("claims", delivery_name="audit")
+    cluster.client.delete_tag("claims", "audit")
+    for name in ("latest", "é" * 200):
+        body = {"deliveries": [{"dataset": "claims", "name": name}]}
+        assert read_error_code(cluster, "/v1/datasets/claims/commits", body) == "invalid_request"
+    outcome = cluster.client.commit_dataset("claims", idempotency_key="../fire/night")
+    assert outcome["delivery"].startswith("key-")
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """Requests that are repeated, delayed or cancelled, with a real store and no network."""
 
 import asyncio
+import re
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, patch
 
@@ -8,6 +9,7 @@ import pytest
 from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
+from fewround.coordinator.access.tokens import Submitter
 from fewround.coordinator.commits.steps import run_commit
 from fewround.coordinator.commits.transaction import RowComparison
 from fewround.coordinator.core.worker_registry import BRIEF_SILENCE_SECONDS, WorkerRegistry
@@ -336,10 +338,36 @@ async def test_expiry_frees_the_key_of_the_commit(tmp_path, paths):
     async with run_leader(store) as (leader, _):
         set_files(leader, worker=paths)
         await retention._expire_job(leader, await run_job(leader))
-        assert (await Repository.read(store)).find_delivery("claims", "monday") is None
+        assert (await Repository.read(store)).find_delivery("claims", "monday")  # its name stays
         set_files(leader, worker=paths + "c")
         snapshot = await leader.repository.load_snapshot("claims", (await run_job(leader)).snapshot)
         assert snapshot.block_count == len(paths) + 1
+
+
+@run_in_event_loop
+async def test_key_of_another_submitter_does_not_return_its_snapshot(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        for name, paths in (("alice", "ab"), ("bob", "abc")):
+            set_files(leader, worker=paths)
+            job_id = (await leader.jobs.submit_job(REFIT, Submitter(name, "commit"))).job_id
+            job = await leader.jobs.wait_for_job(job_id, 60)
+            snapshot = await leader.repository.load_snapshot("claims", job.snapshot)
+            assert snapshot.block_count == len(paths)
+        assert list(leader.repository.datasets["claims"].deliveries) == [
+            "monday@alice",
+            "monday@bob",
+        ]
+
+
+@pytest.mark.parametrize("key", ["../fire/night", "a/b", ".hidden", "latest", "é" * 200, "a\n"])
+@run_in_event_loop
+async def test_key_that_is_no_valid_name_names_no_delivery(tmp_path, key):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        set_files(leader, worker="ab")
+        job_id = (await leader.jobs.submit_job(replace(REFIT, idempotency_key=key))).job_id
+        await leader.jobs.wait_for_job(job_id, 60)
+        [name] = leader.repository.datasets["claims"].deliveries
+        assert re.fullmatch("key-[0-9a-f]{32}", name)
 
 
 @run_in_event_loop

@@ -34,6 +34,10 @@ class Submitter(NamedTuple):
                 f"role {self.role!r}.",
             )
 
+    @property
+    def key_owner(self) -> str | None:
+        return find_key_owner(self.name, self.role, self.datasets is not None)
+
     def can_access(self, dataset: str) -> bool:
         return self.datasets is None or dataset in self.datasets
 
@@ -51,6 +55,11 @@ class Submitter(NamedTuple):
 
 
 UNNAMED_SUBMITTER = Submitter(None, "administer")
+
+
+def find_key_owner(name: str | None, role: str, is_limited: bool) -> str | None:
+    """Return who owns a token's idempotency keys. The cluster's administrators share theirs."""
+    return None if role == "administer" and not is_limited else name
 
 
 def list_tokens(configuration: CoordinatorConfiguration) -> list[str]:

@@ -3,7 +3,9 @@
 from aiohttp import web
 from msgspec.structs import replace
 
+from fewround.coordinator import catalog
 from fewround.coordinator.access.quotas import check_submission_size
+from fewround.coordinator.commits.keys import resolve_request_key
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http.middleware import create_json_response, get_submitter
 from fewround.coordinator.http.requests import identify_request, read_body, read_query
@@ -185,8 +187,12 @@ async def _submit_run(request: web.Request, leader: Leader) -> web.Response:
 
     if run.commit is None:
         return create_json_response(await submit_run(None))
+    # Any token that may run a night can repeat another's, so a run's key has no owner.
+    commit = resolve_request_key(
+        catalog.get_dataset(leader.repository, run.dataset), run.commit, None
+    )
     key = await identify_request(request) if run.request_id else None
-    return create_json_response(await leader.uploads.handle_request(run.commit, submit_run, key))
+    return create_json_response(await leader.uploads.handle_request(commit, submit_run, key))
 
 
 async def _get_run(request: web.Request, leader: Leader) -> web.Response:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fewround.coordinator import catalog
 from fewround.coordinator.access.quotas import check_submission_size
+from fewround.coordinator.commits.keys import resolve_request_key
 from fewround.coordinator.commits.steps import run_commit
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http.middleware import create_json_response, get_submitter
@@ -221,6 +222,8 @@ async def _get_latest_snapshot(request: web.Request, leader: Leader) -> web.Resp
 async def _commit_dataset(request: web.Request, leader: Leader) -> web.Response:
     name = get_dataset_name(request, leader)
     commit: CommitRequest = await read_body(request, leader)
+    dataset = leader.repository.datasets[name]
+    commit = resolve_request_key(dataset, commit, get_submitter(request).key_owner)
     handle = partial(run_commit, leader, name, submitter=get_submitter(request).name)
     key = await identify_request(request) if commit.request_id else None
     return create_json_response(await leader.uploads.handle_request(commit, handle, key))

@@ -8,6 +8,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from fewround.coordinator import metrics
+from fewround.coordinator.commits.keys import resolve_job_key
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.jobs.active_job import ActiveJob
 from fewround.coordinator.jobs.early_run import EarlyRun
@@ -47,7 +48,7 @@ class JobCommits:
 
         The commit has the job's key, so a resumed or repeated job gets the same snapshot.
         """
-        key = status.idempotency_key or status.job_id
+        key = resolve_job_key(self._repository.datasets[status.dataset], status)
         request = replace(request, idempotency_key=key, request_id=status.job_id)
         if status.snapshot:  # the commit is done, so files that have arrived since do not matter
             request = replace(request, parent=None)

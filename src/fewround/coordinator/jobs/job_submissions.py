@@ -12,7 +12,8 @@ from msgspec.structs import replace
 from fewround.configuration import Role
 from fewround.coordinator import catalog
 from fewround.coordinator.access.quotas import JobUsage, check_quotas, estimate_decoded_bytes
-from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER, Submitter
+from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER, Submitter, find_key_owner
+from fewround.coordinator.commits.keys import resolve_job_key
 from fewround.coordinator.commits.steps import OnCandidate
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
@@ -201,7 +202,7 @@ class JobSubmissions:
         if not await self._is_same_request(earlier, submission):
             return None
         parent = self._repository.datasets[earlier.dataset].latest_snapshot
-        key = earlier.idempotency_key
+        key = resolve_job_key(self._repository.datasets[earlier.dataset], earlier)
         commit = replace(commit, dry_run=True, parent=parent, idempotency_key=key, request_id=None)
         outcome = await self._run_commit(earlier.dataset, commit, submitter.name, lambda _: None)
         return earlier if outcome.status == "unchanged" else None
@@ -267,5 +268,5 @@ def get_commit(submission: AnySubmission) -> CommitRequest | None:
 
 def _get_scoped_key(job: JobStatus) -> tuple[str | None, str | None]:
     """Runs and the cluster's administrators share their keys, to repeat each other's nights."""
-    is_shared = job.model or (job.submitter_role == "administer" and not job.is_submitter_limited)
-    return None if is_shared else job.submitter, job.idempotency_key
+    owner = find_key_owner(job.submitter, job.submitter_role, job.is_submitter_limited)
+    return None if job.model else owner, job.idempotency_key

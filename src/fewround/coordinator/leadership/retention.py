@@ -7,6 +7,7 @@ from typing import NoReturn
 
 import structlog
 
+from fewround.coordinator.commits.keys import resolve_job_key
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.leadership.leader import Leader
 from fewround.coordinator.models.records import index_retained_jobs
@@ -37,16 +38,22 @@ async def expire_jobs(leader: Leader, retention_days: float) -> NoReturn:
 
 
 async def _expire_job(leader: Leader, job: JobStatus) -> None:
-    """Also free the key of a refit's commit, unless a later job has that key."""
-    repository, key = leader.repository, job.idempotency_key
+    """Also free the key of a refit's commit, unless a later job has that key. Its name stays."""
+    repository = leader.repository
     async with leader.commit_locks[job.dataset]:
         await leader.jobs.delete_job(job.job_id, event="job_expired")
-        other_keys = (
-            x.idempotency_key for x in repository.jobs.values() if x.dataset == job.dataset
-        )
-        if job.kind == "refit" and key and key not in other_keys:
+        if job.kind != "refit" or not job.idempotency_key or job.model:
+            return
+        dataset = repository.datasets[job.dataset]
+        delivery = dataset.deliveries.get(resolve_job_key(dataset, job))
+        if not delivery or delivery.snapshot != job.snapshot:
+            return
+        keyed = (x for x in repository.jobs.values() if x.idempotency_key == job.idempotency_key)
+        if all(
+            x.dataset != job.dataset or resolve_job_key(dataset, x) != delivery.name for x in keyed
+        ):
             with suppress(StoreFullError):  # the key then keeps its snapshot
-                await repository.delete_commit_key(job.dataset, key)
+                await repository.expire_commit_key(job.dataset, delivery.name)
 
 
 async def write_checkpoints(leader: Leader) -> NoReturn:
