@@ -30,6 +30,22 @@ Those five agree since the dense search has no limit on its first change.
 Not built: an estimate of the rows' change from the information alone, in place of the bound that limits a step. It would let a level with
 little information move without limit. The limit grows instead, while steps are accepted.
 
+## Cost
+
+`wide_factors.py CASE --no-pooled-fit --workers 4 --cores 4`, alternating with 0.6.0 on an idle machine, with the further starts for every model.
+The seconds are the median (worst) of three runs. The rounds and bytes were equal.
+
+| Case | 0.6.0 | With the starts |
+|---|---|---|
+| `small` | 0.35 (0.37) | 0.32 (0.45) |
+| `random` | 2.9 (3.0) | 2.2 (2.7) |
+| `nested` | 2.6 (2.9) | 2.7 (3.1) |
+| `large-bym` | 10.4 (11.6) | 19.6 (20.7) |
+
+Only the graph's cost is beyond the noise, because each of about 23 further trials factorizes it. In 200 random models of postcodes, districts and a graph,
+the further starts never found a higher maximum. So they now run only beside a shrunk or smooth dense term, where the wrong maxima were. None of the
+four cases has one. A graph beside such a term still pays that cost.
+
 ## What remains
 
 The sum of a shrunk wide term's levels is aliased with the intercept. At a strength of 1e-4, which uncentred slopes by a parent need, the proof's rounding

@@ -109,10 +109,11 @@ def find_higher_maximum(
     """Return the posterior at a higher maximum than the nearest, if another start reaches one.
 
     Each search keeps the effects of the other factor. The completion depends on the dense
-    strengths, so it cannot compare distant ones.
+    strengths, so it cannot compare distant ones. Without shrunk dense terms, other starts only
+    cost time (journal/stationary-strengths.md).
     """
     objective, dispersion = posterior.objective, model.estimate_dispersion(posterior)
-    for block in objective.structure.blocks if dispersion > 0 else ():
+    for block in objective.structure.blocks if dispersion > 0 and objective.dense_groups else ():
         if objective.mark_estimated_strengths(block).any():
             initial = Posterior(objective, information.complete_blocks(objective, block))
             likelihood = _Likelihood(initial, information, model, dispersion, block)
