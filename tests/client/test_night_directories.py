@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from fewround import ClientError
 from fewround.client.night_directories import read_new_nights
 
 
@@ -45,3 +46,10 @@ def test_other_directory_is_ordered_by_its_jobs_and_gives_no_night(tmp_path):
     for index, path in enumerate(["9.json", ".held/5", "1.json"]):
         write_fit(tmp_path / path, submitted_at=index)
     assert list_nights(tmp_path) == [("9", None, True), ("5", None, False), ("1", None, True)]
+
+
+def test_damaged_held_result_is_refused(tmp_path):
+    write_fit(path := tmp_path / ".held/2")
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(ClientError, match="not a complete fit"):
+        list_nights(tmp_path)

@@ -71,13 +71,17 @@ def read_new_nights(
     paths |= {name: _get_result_path(directory, files, name) for name in names}
     times, confirmed_ids = dict[str, float](), set[str]()
     for name, path in paths.items():
-        fit = None if statuses.get(name) == "published" else _read_fit(path)[1]
+        if statuses.get(name) == "published":
+            continue
+        if not (fit := _read_fit(path)[1]) and path.parent != directory:
+            raise _create_damage_error(path)  # its hold would be lost
         if fit and _is_named_like_night(name, fit):
-            times[name] = fit["manifest"]["submitted_at"]
+            time = fit["manifest"].get("submitted_at")
+            times[name] = time if isinstance(time, float | int) else 0  # the import refuses it
             confirmed_ids.update(_list_published_jobs(directory, name, fit))
     for name in sorted(times, key=times.__getitem__)[-(keep_count or len(times)) :]:
         text, fit = _read_fit(paths[name])
-        is_confirmed = bool(fit and fit["job_id"] in confirmed_ids)
+        is_confirmed = bool(fit and fit.get("job_id") in confirmed_ids)
         is_published = is_confirmed or paths[name].name == f"{name}.json"
         if is_published or statuses.get(name) != "held":
             night = {"delivery": name, "content": text}
@@ -113,8 +117,7 @@ def _read_script_nights(
         delivery, commit = _read_attempt(directory, files, name)
         night = {"delivery": known[name]["delivery"] if name in known else delivery, "night": name}
         if is_published and is_recorded and not fit:
-            message = f"{path} is not a complete fit. Restore it, or move it out of the directory."
-            raise ClientError("conflict", message)
+            raise _create_damage_error(path)
         is_night = fit and (is_recorded or _is_named_like_night(name, fit))
         if fit and is_night and (is_published or not commit or _is_current_attempt(fit, commit)):
             is_confirmed = is_published and is_recorded
@@ -122,6 +125,11 @@ def _read_script_nights(
             yield night | {"content": text}
         elif commit and not is_published:
             yield night | {"commit": commit}
+
+
+def _create_damage_error(path: Path) -> ClientError:
+    message = f"{path} is not a complete fit. Restore it, or move it out of the directory."
+    return ClientError("conflict", message)
 
 
 def _get_result_path(directory: Path, files: set[str], name: str) -> Path:

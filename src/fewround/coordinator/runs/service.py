@@ -102,7 +102,9 @@ class RunService:
             target = run_submission.resolve_target(
                 self._repository, request.dataset, request.snapshot
             )
-            await self._accept_run(run_id, request, submitter, {}, target)
+            await self._accept_run(
+                run_id, partial(self._create_write, run_id, request, submitter, {}, target)
+            )
             return self.get_status(run_id)
         early_jobs: dict[str, EarlyJob] = {}
         try:
@@ -192,7 +194,8 @@ class RunService:
             dataset = repository.datasets[request.dataset]
             target = decisions.create_target(dataset, outcome.snapshot or "", outcome.delivery)
         assert target
-        await self._accept_run(run_id, request, submitter, early_jobs, target)
+        arguments = run_id, request, submitter, early_jobs, target
+        await self._accept_run(run_id, partial(self._create_write, *arguments))
         return replace(self.get_status(run_id), commit=outcome)
 
     async def _commit_delivery(
@@ -255,18 +258,10 @@ class RunService:
         while early_jobs:
             self._jobs.discard_early_job(early_jobs.popitem()[1].job_id)
 
-    async def _accept_run(
-        self,
-        run_id: str,
-        request: RunRequest,
-        submitter: Submitter,
-        early_jobs: dict[str, EarlyJob],
-        target: RunTarget,
-    ) -> None:
+    async def _accept_run(self, run_id: str, create_write: Callable[[], FurtherWrite]) -> None:
         """Save and start the run, unless the write of its commit has done that."""
         if not self._find_run(run_id):
-            arguments = run_id, request, submitter, early_jobs, target
-            await records.save_run(self._repository, partial(self._create_write, *arguments))
+            await records.save_run(self._repository, create_write)
         self._check_serving()
 
     def _create_write(
