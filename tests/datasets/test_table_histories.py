@@ -91,7 +91,9 @@ class HistoryChecker:
         silent_workers = generator.sample(list(history.directories), generator.choice([0, 0, 1, 2]))
         codes = self.commit_tables(silent_workers, **options)
         if "table_versions" in options and not self.has_conflict():
-            if codes - {"silent_members"}:  # no lagging or silent replica refuses a change
+            has_vacuum = any(event[0].endswith("vacuum") for event in history.events)
+            # No lagging or silent replica refuses a change, unless the version may be its VACUUM.
+            if codes - ({"silent_members"} if has_vacuum else set()):
                 self.require(not set(silent_workers).isdisjoint(self.list_primaries().values()))
             elif not (codes or any(event[0] == "local vacuum" for event in history.events)):
                 self.require(self.list_committed_paths() == self.list_live_paths())

@@ -48,6 +48,7 @@ class DeltaHistory:
     def __init__(self, seed):
         self.generator = generator = random.Random(seed)
         self.events, self.files, self.directories = [], {}, {}
+        self._vacuum_checksums = set()
         self._clock, self._has_equal_counts = count(1), seed % 2
         self.tables = [
             Table([f"{name}{index}" for index in range(generator.choice([2, 3, 3]))])
@@ -109,7 +110,7 @@ class DeltaHistory:
             table.has_rollback = True
             table.states.append(choose(table.states))
         else:
-            table.states.append(self._add_version(directory, live))
+            table.states.append(self._add_version(directory, live, operation))
         self.events.append((operation, sorted(table.states[-1].live_paths)))
         self.copy_table(table, table.workers[0])
 
@@ -119,7 +120,7 @@ class DeltaHistory:
         if previous.has_log and previous.live_paths <= previous.paths:
             directory = Directory(next(self._clock)) if operation == "convert" else previous
             directory = replace(directory, paths=previous.live_paths)
-            self.directories[worker] = self._add_version(directory, previous.live_paths)
+            self.directories[worker] = self._add_version(directory, previous.live_paths, operation)
             self.events.append((f"local {operation}", worker))
             for table in self.tables:
                 if worker == table.workers[0]:
@@ -177,12 +178,15 @@ class DeltaHistory:
             paths_digest=compute_paths_digest(live),
             last_change=changes[-1] if changes else None,
             origin_checksum=changes[0][1] if changes and not directory.expired_count else 0,
+            is_written=bool(log) and log[-1][0] not in self._vacuum_checksums,
         )
         problems = (FileProblem(path, "It is absent.") for path in sorted(live - directory.paths))
         return TableFiles(table_log, files, tuple(problems))
 
-    def _add_version(self, directory, live_paths):
-        log = (*directory.log, (next(self._clock), live_paths))
+    def _add_version(self, directory, live_paths, operation="write"):
+        log = (*directory.log, (checksum := next(self._clock), live_paths))
+        if operation == "vacuum":
+            self._vacuum_checksums.add(checksum)
         return replace(directory, log=log, paths=directory.paths | live_paths)
 
     def _create_paths(self, table, file_count, row_count=None):

@@ -4,9 +4,12 @@ import re
 
 
 def split_night_name(name: str) -> list[str | int]:
-    """Return a sort key in which each run of digits counts as a number, as for `sort -V`."""
+    """Return the sort key of `sort -V`: digits count as numbers, and letters precede other text."""
     parts = re.split(r"([0-9]+)", name)
-    return [int(part) if index % 2 else part for index, part in enumerate(parts)]
+    return [
+        int(part) if index % 2 else re.sub(r"(?=[^A-Za-z])", "~", part)
+        for index, part in enumerate(parts)
+    ]
 
 
 def has_same_form(name: str, other: str) -> bool:

@@ -10,7 +10,7 @@ from fewround.client import connection
 from fewround.coordinator.commits.uploads import Uploads
 from fewround.coordinator.errors import ApiError
 from fewround.protocol.api import CommitRequest
-from fewround.protocol.deliveries import UploadedFile
+from fewround.protocol.deliveries import Delivery, UploadedFile
 
 CONTENT = b'{"format": 1, "dataset": "claims", "name": "n1"}\n{"end": true}\n'
 DIGEST = hashlib.sha256(CONTENT).hexdigest()
@@ -76,3 +76,9 @@ def expand_files(files, segments, *maximum_bytes):
             return expanded.deliveries
 
     return asyncio.run(expand_request())
+
+
+def test_request_cannot_pose_as_a_revert():
+    request = CommitRequest(deliveries=(Delivery(dataset="claims", name="n", reverts="a" * 16),))
+    with pytest.raises(ApiError, match="dataset revert"):
+        asyncio.run(Uploads().handle_request(request, asyncio.sleep, None))

@@ -9,7 +9,7 @@ import subprocess
 import pyarrow.parquet as pq
 import pytest
 
-from fewround import Client, ClientError, DeliveryWriter
+from fewround import Client, ClientError, CommitRefusedError, DeliveryWriter
 from fewround.client import connection
 from fewround.limits import MAXIMUM_UPLOAD_BYTES
 from tests.support.cluster import create_environment, run_cluster
@@ -137,3 +137,16 @@ def test_the_http_example_commits(cluster, tmp_path):
     environment = create_environment(cluster.configuration_path)
     subprocess.run(["bash", "-euc", "\n".join(script)], cwd=tmp_path, env=environment, check=True)
     assert cluster.client.get_history("claims")["snapshots"][0]["deliveries"] == ["n1"]
+
+
+def test_only_a_stated_parent_lets_a_list_undo_a_later_commit(cluster, producer):
+    producer.commit_delivery("n1", 1)
+    listed = cluster.client.list_files(producer.dataset)["files"]
+    files = {f"./{file['path']}": file["id"] for file in listed}
+    producer.previous = None
+    latest = producer.commit_delivery("other", 2)
+    options = {"files": files, "delivery_name": "n2", "previous": "n1"}
+    with pytest.raises(CommitRefusedError, match=f"month=2/.* --parent {latest}"):
+        cluster.client.commit_dataset(producer.dataset, **options)
+    cluster.client.commit_dataset(producer.dataset, parent=latest, **options)
+    assert cluster.client.list_files(producer.dataset)["files"] == listed
