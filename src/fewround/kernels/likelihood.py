@@ -21,12 +21,17 @@ def compute_saturated_log_likelihood(
     family: Family, dispersion: float, batches: Iterable[EncodedBatch]
 ) -> float:
     """Return the log-likelihood of the model whose means equal the responses."""
-    return sum(_sum_batch(family, dispersion, batch) for batch in batches)
+    return sum(sum_saturated_terms(family, dispersion, batch) for batch in batches)
 
 
-def _sum_batch(family: Family, dispersion: float, batch: EncodedBatch) -> float:
+def sum_saturated_terms(
+    family: Family, dispersion: float, batch: EncodedBatch, row_counts: FloatArray | None = None
+) -> float:
+    """Each row counts once, or as many times as `row_counts` says."""
     # A response at a boundary has probability 1 in the saturated model, and most rows are at zero.
     rows = find_nonzero_rows(batch.response) if family.lower_boundary == 0 else None
+    if row_counts is not None and rows is not None:
+        row_counts = row_counts[rows]
 
     def read_rows(column: Column) -> FloatArray:
         return get_float_values(column if rows is None else select_rows(column, rows))
@@ -34,7 +39,7 @@ def _sum_batch(family: Family, dispersion: float, batch: EncodedBatch) -> float:
     dictionary, has_zero_exposure = batch.response.dictionary, can_be_zero(batch.exposure)
     if dictionary is not None and batch.weights is None and not has_zero_exposure:
         indices = batch.response.values if rows is None else batch.response.values.take(rows)
-        counts = np.bincount(indices, minlength=len(dictionary))
+        counts = np.bincount(indices, row_counts, len(dictionary))
         response = dictionary[counts > 0].astype(np.float64)
         terms = family.saturated_function(response, 1.0, dispersion, family.parameter)
         return float(counts[counts > 0] @ terms)
@@ -48,4 +53,4 @@ def _sum_batch(family: Family, dispersion: float, batch: EncodedBatch) -> float:
         is_counted &= weights > 0
         weights = weights[is_counted]
     terms = family.saturated_function(response[is_counted], weights, dispersion, family.parameter)
-    return float(terms.sum())
+    return float(terms.sum() if row_counts is None else row_counts[is_counted] @ terms)

@@ -42,7 +42,7 @@ def iterate_entry_rows(
             continue
         entry_names = [n for n in names if segment.roles[n] == "entry" and not part.has_column(n)]
         entry_columns = {name: segment.entries.columns[name] for name in entry_names}
-        classes = _classify_entries(list(entry_columns.values()), is_entry_selected)
+        classes = classify_entries(list(entry_columns.values()), is_entry_selected)
         for slices in iterate_slice_ranges(part):
             counts = part.histories.sum_by_slot(multiplicities, slices.first_slot, slices.stop_slot)
             for slots, entries, weights in split_slots(
@@ -140,7 +140,7 @@ def iterate_slice_ranges(part: Part) -> Iterator[SliceRange]:
         start, first_slot = stop, int(stop_slots[stop - 1])
 
 
-def _classify_entries(columns: Sequence[Column], is_selected: NDArray[np.bool_]) -> NDArray[Any]:
+def classify_entries(columns: Sequence[Column], is_selected: NDArray[np.bool_]) -> NDArray[Any]:
     """Return for each entry the first with its values in `columns`, or -1 if it is not selected."""
     classes = first_entries = np.zeros(len(is_selected), np.int64)
     for column in columns:

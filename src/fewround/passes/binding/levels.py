@@ -109,17 +109,25 @@ class RowTotals:
         self.weight_total += float(counts.sum() if weights is None else counts @ weights)
         if not family.has_dispersion_parameter:
             indices = find_nonzero_rows(batch.response)
-            self._add_responses(batch, family, indices.repeat(counts[indices].astype(np.int64)))
+            self._add_responses(batch, family, indices[counts[indices] > 0], counts)
 
-    def _add_responses(self, batch: EncodedBatch, family: Family, indices: RowIndices) -> None:
+    def _add_responses(
+        self,
+        batch: EncodedBatch,
+        family: Family,
+        indices: RowIndices,
+        counts: FloatArray | None = None,
+    ) -> None:
         """`indices` has each row whose response is not zero. No other row adds to these sums."""
-        from fewround.kernels.likelihood import compute_saturated_log_likelihood
+        from fewround.kernels.likelihood import sum_saturated_terms
         from fewround.kernels.selection import select_rows
 
         if len(indices):
             rows = select_rows(batch, indices)
-            self.saturated_log_likelihood += compute_saturated_log_likelihood(family, 1.0, [rows])
+            counts = None if counts is None else counts[indices]
+            self.saturated_log_likelihood += sum_saturated_terms(family, 1.0, rows, counts)
             weights = get_float_values(rows.weights) if rows.weights else 1.0
+            weights = weights if counts is None else weights * counts
             self.response_total += float((weights * get_float_values(rows.response)).sum())
 
 

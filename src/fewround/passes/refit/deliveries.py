@@ -24,7 +24,7 @@ from fewround.passes.contract import ColumnRequest, SegmentSelection
 from fewround.passes.entry_conditions import create_entry_batch
 from fewround.passes.inference.likelihood import MAXIMUM_MEAN
 from fewround.passes.merged_rows import has_sparse_input
-from fewround.passes.refit.entry_sums import compile_entry_sums, list_entry_classes, sum_by_entry
+from fewround.passes.refit.entry_sums import compile_entry_sums, find_entry_classes, sum_by_entry
 from fewround.passes.refit.file_scales import FileScales, accumulate_scales, add_segment_scales
 from fewround.passes.refit.rate_changes import FittedModel
 from fewround.passes.segment_hints import create_design_hints
@@ -123,9 +123,8 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
         if has_sparse_input(segment, design) or selection.row_count < 2 * segment.merged_row_count:
             return False
         names = Encoder(self._split_exposure(segment)).column_names
-        class_count = len(
-            list_entry_classes(segment, segment.select_entries(selection.is_selected), names)
-        )
+        is_entry_selected = segment.select_entries(selection.is_selected)
+        class_count = len(find_entry_classes(segment, is_entry_selected, names)[1])
         return selection.row_count > _MINIMUM_MULTIPLICITY * class_count * segment.merged_row_count
 
     def add_segments(

@@ -22,21 +22,20 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Batch
 from fewround.segments.codes import repeat_row
 from fewround.segments.format import SPARSE_ROLES, Segment
-from fewround.segments.reader import iterate_slice_ranges
+from fewround.segments.reader import classify_entries, iterate_slice_ranges
 from fewround.segments.statistics import Mask
 
 
-def list_entry_classes(
+def find_entry_classes(
     segment: Segment, is_entry_selected: Mask, names: Sequence[str]
-) -> list[Mask]:
-    """Return the selected entries of each combination of values in the entry columns of `names`."""
-    codes = [np.zeros(len(is_entry_selected), np.int64)]
-    for name in list_role_names(segment, names, "entry"):
-        column = segment.entries.columns[name]  # it has a dictionary
-        nulls = False if column.nulls is None else column.nulls
-        codes.append(np.where(nulls, -1, column.values.astype(np.int64)))
-    classes = np.unique(np.column_stack(codes), axis=0, return_inverse=True)[1]
-    return [is_entry_selected & (classes == x) for x in np.unique(classes[is_entry_selected])]
+) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Group the selected entries by their values in the entry columns of `names`.
+
+    Return the result of `classify_entries`, and its distinct values for the selected entries.
+    """
+    columns = [segment.entries.columns[name] for name in list_role_names(segment, names, "entry")]
+    classes = classify_entries(columns, is_entry_selected)
+    return classes, np.unique(classes[is_entry_selected])
 
 
 def sum_by_entry(
@@ -56,8 +55,9 @@ def sum_by_entry(
     names, table = [x for x in Encoder(design).column_names if x in segment.roles], None
     key_names = list_role_names(segment, names, "key")
     fills = {x: segment.fill_columns[x] for x in list_role_names(segment, names, *SPARSE_ROLES)}
-    for is_in_class in list_entry_classes(segment, is_entry_selected, names):
-        first = np.flatnonzero(is_in_class)[:1]
+    classes, first_entries = find_entry_classes(segment, is_entry_selected, names)
+    for first in first_entries[:, np.newaxis]:
+        is_in_class = classes == first
         constants = fills | {
             name: select_rows(segment.entries.columns[name], first)
             for name in list_role_names(segment, names, "entry")
