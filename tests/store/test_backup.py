@@ -236,6 +236,23 @@ async def test_backup_that_does_not_fit_leaves_the_store_unchanged(
 
 
 @run_in_event_loop
+async def test_backup_whose_pages_do_not_fit_leaves_the_store_unchanged(tmp_path):
+    """Two entries of this size take two pages."""
+    source = Site(tmp_path / "source")
+    async with source.open_repository() as repository:
+        for index in range(1000):
+            await repository.finish_job(create_status(f"job-{index}"), os.urandom(2100))
+    assert await source.run_command("backup", tmp_path / "backup.zip") == 0
+    with run_etcd(tmp_path, quota_backend_bytes=3_800_000) as etcd:
+        site = Site(tmp_path / "target", etcd.endpoints)
+        async with site.open_repository() as repository:
+            await repository.finish_job(create_status("kept"), b"{}")
+        assert await site.run_command("restore", tmp_path / "backup.zip", "--overwrite") == 1
+        async with site.open_repository() as repository:
+            assert await repository.load_result("kept") == b"{}"
+
+
+@run_in_event_loop
 async def test_restore_supersedes_only_the_writes_before_it(tmp_path):
     real, rehearsal = Site(tmp_path / "real"), Site(tmp_path / "rehearsal")
     earlier_revision = await create_backup(real, tmp_path / "backup.zip")

@@ -100,13 +100,23 @@ class DatasetRepository(JobRepository):
         return self._datasets[dataset].deliveries.get(name)
 
     @serialize_write
-    async def add_members(self, name: str, workers: Set[str], *, is_new: bool = False) -> None:
+    async def add_members(
+        self,
+        name: str,
+        workers: Set[str],
+        *,
+        is_new: bool = False,
+        has_committed_files: bool = False,
+    ) -> None:
         """With `is_new`, the added workers are also `new_members`."""
         dataset = self._datasets[name]
         added = workers - {*dataset.members, *dataset.retired_members}
         if added and not dataset.is_deleted:
             members = tuple(sorted({*dataset.members, *added}))
             new_members = tuple(sorted({*dataset.new_members, *(added if is_new else ())}))
+            if has_committed_files:
+                committed = tuple(sorted({*(dataset.committed_members or ()), *added}))
+                dataset = replace(dataset, committed_members=committed)
             await self._save_dataset(replace(dataset, members=members, new_members=new_members))
 
     @serialize_write

@@ -77,6 +77,7 @@ class EtcdStore:
 
     def __init__(self, endpoints: Sequence[str], tls_files: TlsFiles | None = None) -> None:
         self.leadership_number = 0
+        self.election_count = 0
         self._gateway = EtcdGateway(endpoints, tls_files)
         self._space = EtcdSpace(self._gateway)
         self._leadership: _Leadership | None = None
@@ -131,6 +132,7 @@ class EtcdStore:
         request = {"key": _encode_key(start), "range_end": _encode_key(stop), "limit": page_size}
         while True:
             response = await self._gateway.read_range(request)
+            self.election_count = int(response["header"].get("raft_term", 0))
             page = [
                 (key[len(_DATA_PREFIX) :].decode(), value)
                 for key, value in _decode_entries(response)

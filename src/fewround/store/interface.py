@@ -58,6 +58,7 @@ class Store(Protocol):
     """Ordered ASCII keys with binary values, and at most one writer at a time."""
 
     has_write_limit: bool  # whether a write above `MAXIMUM_WRITE_BYTES` can be rejected
+    election_count: int  # of the store's own members, at the last read; each extends all leases
 
     @property
     def leadership_number(self) -> int:

@@ -51,6 +51,7 @@ class SqliteStore:
     """
 
     has_write_limit = False
+    election_count = 0
 
     def __init__(self, directory: Path) -> None:
         self.leadership_number = 0

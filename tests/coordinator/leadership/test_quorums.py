@@ -3,12 +3,12 @@
 import asyncio
 import itertools
 import random
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from fewround.coordinator.leadership import live_terms, quorums
-from fewround.store.records import Head
+from fewround.store.records import DatasetRecord, Head
 from tests.support.stores import run_in_event_loop
 
 
@@ -82,5 +82,32 @@ async def test_old_image_does_not_lower_the_revision_that_a_standby_has_followed
     read_head = AsyncMock(side_effect=[*heads, asyncio.CancelledError])
     monkeypatch.setattr(live_terms, "read_head", read_head)
     with pytest.raises(asyncio.CancelledError):
-        await live_terms.observe_terms(None, terms := {})
+        await live_terms.observe_terms(Mock(election_count=1), terms := {})
     assert terms["t"].revision == 9
+
+
+@pytest.mark.parametrize(("election_interval", "expected"), [(10, []), (100, ["t"])])
+@run_in_event_loop
+async def test_lease_that_elections_extend_shows_no_live_leader(
+    monkeypatch, election_interval, expected
+):
+    store, polls = Mock(election_count=0), iter(range(60))
+
+    async def read_head(_):
+        if (index := next(polls, None)) is None:
+            raise asyncio.CancelledError
+        store.election_count = index // election_interval
+        return Head(store_id="s", created_at=0, term_id="t")
+
+    monkeypatch.setattr(live_terms, "read_head", read_head)
+    monkeypatch.setattr(live_terms, "_POLL_SECONDS", 0)
+    with pytest.raises(asyncio.CancelledError):
+        await live_terms.observe_terms(store, terms := {})
+    assert list(terms) == expected
+
+
+def test_members_that_replaced_all_committed_ones_confirm_the_store():
+    counts = {"worker_count": 1, "replica_count": 1, "worker_local_paths": False}
+    members = {"members": ("b", "c"), "committed_members": ("a",)}
+    dataset = DatasetRecord(name="claims", latest_snapshot="1", **counts, **members)
+    assert quorums.list_committed_members([dataset]) == {"b", "c"}

@@ -31,6 +31,23 @@ async def test_only_jobs_that_finished_before_the_period_expire(tmp_path, monkey
         assert list(repository.jobs) == ["unfinished", "recent"]
 
 
+@run_in_event_loop
+async def test_jump_of_the_wall_clock_expires_no_job(tmp_path, monkeypatch):
+    monkeypatch.setattr(retention, "_MAXIMUM_INTERVAL_SECONDS", 0.01)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        repository, now = leader.repository, time.time()
+        for job_id, days in (("recent", 1), ("old", 31)):
+            status = replace(create_status(job_id), finished_at=now - days * 86_400)
+            await repository.finish_job(status, b"{}")
+        monkeypatch.setattr(time, "time", lambda: now + 60 * 86_400)
+        task = asyncio.create_task(retention.expire_jobs(leader, 30))
+        async with asyncio.timeout(20):
+            while "old" in repository.jobs:
+                await asyncio.sleep(0.01)
+        task.cancel()
+        assert list(repository.jobs) == ["recent"]
+
+
 def test_expired_job_leaves_its_snapshot_and_a_usable_result(tmp_path):
     with start_cluster(tmp_path) as cluster:
         create_dataset(cluster, "claims")

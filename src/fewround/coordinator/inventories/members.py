@@ -1,7 +1,7 @@
 """Saves a worker as a dataset's member as soon as any scan finds the dataset's files on it."""
 
 import asyncio
-from collections.abc import Set
+from collections.abc import Callable, Set
 from contextlib import suppress
 
 from fewround.datasets.copies import get_file_identity, is_active
@@ -39,9 +39,16 @@ class MemberRecorder:
         repository = self._repository
         committed_ids = await repository.load_committed_ids(name)
         blocks = await repository.load_blocks(repository.datasets[name])
-        keys = map(get_file_identity, filter(is_active, inventory.files))
-        has_files = bool(inventory.temporary_paths) or await asyncio.to_thread(
-            any, (key in blocks or key not in committed_ids for key in keys)
+
+        async def has_block(predicate: Callable[[str], bool]) -> bool:
+            keys = map(get_file_identity, filter(is_active, inventory.files))
+            return await asyncio.to_thread(any, map(predicate, keys))
+
+        is_holder = await has_block(lambda key: key in blocks)
+        has_files = (
+            is_holder
+            or bool(inventory.temporary_paths)
+            or await has_block(lambda key: key not in committed_ids)
         )
         with suppress(StoreFullError):  # a full store also rejects every commit
             if not has_files:
@@ -49,4 +56,6 @@ class MemberRecorder:
                     await repository.add_holders(name, {worker})
                 self._examined[name, worker] = inventory
             elif self.is_candidate(name, worker, inventory):
-                await repository.add_members(name, {worker}, is_new=True)
+                await repository.add_members(
+                    name, {worker}, is_new=True, has_committed_files=is_holder
+                )

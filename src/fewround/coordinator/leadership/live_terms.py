@@ -10,7 +10,8 @@ from fewround.store.fenced_store import get_revision, read_head
 from fewround.store.interface import Store, StoreError
 
 _POLL_SECONDS = 0.25
-# An old image of etcd has its last leader's lease, which expires in less than this many polls.
+# An old image of etcd has its last leader's lease, which expires in less than this many polls
+# without an election.
 _LIVE_POLL_COUNT = 24
 _MAXIMUM_GAP_SECONDS = 15.0  # an election in etcd takes far less
 
@@ -20,17 +21,18 @@ async def observe_terms(store: Store, live_terms: dict[str, StoreRevision]) -> N
 
     After a gap in its reads it forgets them, because the store may have been replaced meanwhile.
     """
-    first_head, poll_count, read_at = None, 0, time.monotonic()
+    first_head, poll_count, election_count, read_at = None, 0, 0, time.monotonic()
     while True:
         head = None
         with suppress(StoreError):
             head = await read_head(store)
         if time.monotonic() - read_at > _MAXIMUM_GAP_SECONDS:
             live_terms.clear()
-            poll_count = 0
+            first_head, poll_count = None, 0
         if head:
-            poll_count, read_at = poll_count + 1, time.monotonic()
-            first_head = head if poll_count == 1 else first_head
+            poll_count = poll_count + 1 if store.election_count == election_count else 1
+            first_head, election_count = first_head or head, store.election_count
+            read_at = time.monotonic()
             known = live_terms.get(head.term_id)
             is_live = head != first_head or poll_count > _LIVE_POLL_COUNT
             if is_live and (not known or known.revision < head.revision):  # an old image is lower

@@ -26,10 +26,13 @@ class Holders(NamedTuple):
 
 
 def list_committed_members(datasets: Iterable[DatasetRecord]) -> frozenset[str]:
+    """If all of a dataset's committed members are retired, its other members have the files."""
     return frozenset(
         worker
         for dataset in datasets
+        if dataset.latest_snapshot
         for worker in set(dataset.members).intersection(dataset.committed_members or ())
+        or dataset.members
     )
 
 

@@ -17,20 +17,28 @@ from fewround.store.interface import StoreFullError
 
 _SECONDS_PER_DAY = 86_400
 _MINIMUM_INTERVAL_SECONDS, _MAXIMUM_INTERVAL_SECONDS = 0.1, 60.0
+_CLOCK_OFFSET = time.time() - time.monotonic()  # at the start of this process
 
 logger = structlog.get_logger()
 
 
 async def expire_jobs(leader: Leader, retention_days: float) -> NoReturn:
-    """Delete jobs as `fewround delete` does, except the results that models keep."""
+    """Delete jobs as `fewround delete` does, except the results that models keep.
+
+    Ages advance with the monotonic clock, so a jump of the wall clock expires nothing.
+    """
     period = retention_days * _SECONDS_PER_DAY
     interval = min(max(period / 4, _MINIMUM_INTERVAL_SECONDS), _MAXIMUM_INTERVAL_SECONDS)
+    jobs = leader.repository.jobs
+    # By job id, the monotonic time of its end.
+    end_times = {key: x.finished_at - _CLOCK_OFFSET for key, x in jobs.items() if x.finished_at}
     while True:
         await asyncio.sleep(interval)
-        cutoff, jobs = time.time() - period, leader.repository.jobs.values()
+        now, jobs = time.monotonic(), leader.repository.jobs
+        end_times = {key: end_times.get(key, now) for key, job in jobs.items() if job.finished_at}
         retained = index_retained_jobs(leader.repository)
-        finished = (job for job in jobs if job.finished_at and job.finished_at < cutoff)
-        for job in [job for job in finished if job.job_id not in retained]:
+        expired = (jobs[key] for key, at in end_times.items() if at < now - period)
+        for job in [job for job in expired if job.job_id not in retained]:
             # The store may be unconfirmed or without a reserve, or a client has deleted the job.
             with suppress(ApiError, StoreFullError):
                 leader.check_serving()
