@@ -50,9 +50,8 @@ KNOWN_CASES = {
     "null in excluded rows": CANCELLED | {"faults": {"age": None}},
     "zero in excluded rows": CANCELLED | {"faults": {"mileage": 0.0}, "terms": "log(mileage)"},
     "overridden exposure": {"exposure": "fillna(manual_exposure, exposure)"},
-    "overridden response": {"response": RESPONSES[6], "terms": "C(region, fallback='a') + age"},
-    "null response in a small part": {"response": RESPONSES[-1]},
-    "sentinel": {"where": "grade >= 1", "faults": {"slope": LOWEST}, "terms": "cr(slope, df=3)"},
+    "overridden response": {"response": RESPONSES[6]},
+    "sentinel": {"where": "grade >= 1", "faults": {"slope": LOWEST}, "terms": "cr(slope, df=4)"},
     "tied knots": {"terms": "bs(log(value), df=7, degree=1)"},
     "steps": {"terms": "bs(log(value), df=4, degree=0)"},
     "logarithm of zero": {"terms": "I(1 / log(doors * mileage / 2))"},
@@ -234,7 +233,7 @@ def test_case_that_once_disagreed(name, tmp_path, monkeypatch):
     defaults = {"response": RESPONSES[0], "where": EXCLUSIONS[0], "terms": "C(region) + age"}
     defaults |= {"exposure": "exposure", "offset": None, "weights": None}
     case = draw_case(0, **defaults | KNOWN_CASES[name])
-    monkeypatch.setattr(plan, "MINIMUM_FUSED_SLOT_COUNT", np.inf if "small part" in name else 0)
+    monkeypatch.setattr(plan, "MINIMUM_FUSED_SLOT_COUNT", 0)
     sample_like_billions_of_rows(monkeypatch)
     sources = create_sources(case.tables, has_dictionaries=True)
     check_paths(case, sources, [build_source_segment(sources)], tmp_path)

@@ -4,8 +4,9 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fewround.kernels.fused import plan
+from fewround.kernels.fused import plan, runs
 from fewround.model.matrices import EPSILON
+from fewround.passes.binding.totals import LevelTotalsRequest
 from fewround.passes.inference.score_products import ScoreProductsRequest
 from fewround.passes.newton.sums import Query, SumsRequest
 from fewround.programs.newton.round_sums import convert_sums
@@ -14,8 +15,9 @@ from tests.support.designs import bind_tables
 from tests.support.extended_precision import fit_reference
 from tests.support.panels import fit_panel, get_column
 from tests.support.policy_months import create_monthly_frames, create_monthly_sources, pack_frames
-from tests.support.rows import compute_reply
+from tests.support.rows import compute_reply, create_source
 from tests.support.segment_sources import SegmentedSource
+from tests.support.segments import build_source_segment
 
 
 @pytest.fixture(scope="module")
@@ -90,3 +92,47 @@ def test_separated_events_are_summed_from_the_files():
     )
     assert actual.pearson == pytest.approx(expected.pearson, rel=100 * EPSILON)
     assert sources[0].file_row_count == len(risk)
+
+
+def create_rare_rows(**columns):
+    """Return rows, of which 3% are `cancelled` and have the values `columns`, and their source."""
+    generator = np.random.default_rng(0)
+    is_rare = generator.random(5000) < 0.03
+    frame = pd.DataFrame({"value": generator.normal(size=5000), "share": 1.0, "visits": 2.0})
+    frame = frame.assign(claims=generator.poisson(0.03, 5000), cancelled=is_rare.astype(int))
+    frame = frame.assign(manual=np.nan, fuel=generator.choice(["diesel", "petrol"], 5000))
+    for name, value in columns.items():
+        frame.loc[is_rare, name] = value
+    sources = [create_source(frame)]
+    return frame, SegmentedSource(sources, [build_source_segment(sources)])
+
+
+def test_gradient_that_cancels_is_summed_from_the_files():
+    frame, source = create_rare_rows(share=1e18)
+    design = bind_tables("claims ~ value", frame, exposure="share", where="cancelled == 0").design
+    request = SumsRequest(design, None, (Query(np.array([-3.0, 0.1]), has_hessian=False),))
+    actual, expected = (compute_reply(request, x).sums for x in (source, *source.sources))
+    np.testing.assert_allclose(actual, expected, 1e-12)
+
+
+def test_level_totals_of_an_overridden_response_equal_those_of_the_files():
+    frame, source = create_rare_rows(manual=1.0, visits=np.nan)
+    request = LevelTotalsRequest(bind_tables("fillna(manual, visits) ~ fuel", frame).design)
+    expected = sum(compute_reply(request, item).sums for item in source.sources)
+    np.testing.assert_array_equal(compute_reply(request, source).sums, expected)
+
+
+def test_null_response_is_zero_in_a_part_that_the_plain_kernel_sums(monkeypatch):
+    monkeypatch.setattr(plan, "MINIMUM_FUSED_SLOT_COUNT", np.inf)
+    monkeypatch.setattr(runs, "_MAXIMUM_PLAIN_RUN_COUNT", 0)  # as for a factor of many months
+    frame, _ = create_rare_rows(manual=2.0)
+    sources = [create_source(frame := frame.assign(is_settled=frame.cancelled > 0))]
+    source = SegmentedSource(sources, [build_source_segment(sources)])
+    design = bind_tables("manual ~ value", frame, where="is_settled").design
+    request = SumsRequest(design, None, (Query(np.array([-1.0, 0.1]), has_hessian=False),))
+    actual, expected = (
+        unpack_result(compute_reply(request, x), request.create_result())
+        for x in (source, *sources)
+    )
+    np.testing.assert_allclose(actual.queries[0].gradient, expected.queries[0].gradient, 1e-12)
+    assert source.file_row_count == 0
