@@ -210,7 +210,8 @@ def check_paths(case, sources, segments, tmp_path):
     if MISSING_TERM in case.terms and options.get("family") not in ("gaussian", "binomial"):
         run = partial(run_job, sources=sources, segments=segments, directory=tmp_path / "update")
         check_model_update(case, reference, run)
-    assert rate_changes[1] == pytest.approx(rate_changes[0], rel=0.01, abs=1e-3)
+    expected, actual = (np.array(item, float) for item in rate_changes)  # None becomes NaN
+    np.testing.assert_allclose(actual, expected, 0.01, 1e-3)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
