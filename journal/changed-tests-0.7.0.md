@@ -8,6 +8,11 @@ A test may change only as far as a changed rule requires. Each entry names the t
 
 ## Fits
 
+- `kernels/test_segment_sums.py`: `test_an_overflow_is_not_finite` is now `test_an_overflow_is_left_to_the_files_if_rows_were_subtracted`. A difference that is not finite
+  must fail its test, so that the files decide. The test still requires a gradient that is not finite where nothing was subtracted.
+- `programs/refit/test_delivery_parts.py`, `test_shared_exchanges_give_the_figures_of_separate_ones`: every new file now joins the pass of the parts, so the constant that
+  separated small files is gone, and with it the further exchange of a refit without stored sums. It still requires equal figures, also `column_scales`, and one exchange less with stored sums.
+
 ## Commits
 
 - A delivery file needs its end line or a row count. `protocol/test_delivery_files.py` requires the refusal without both. `test_delivery_uploads.py`,

@@ -86,12 +86,15 @@ def fit_reference(case, design):
 
     estimate, (_, _, expected, deviance, pearson) = maximize(matrix)
     predictor, covariance = matrix @ estimate + offset, np.linalg.inv(expected)
+    model_covariance = covariance
+    if family[0] in ("gamma", "tweedie", "gaussian"):
+        model_covariance = covariance * pearson / (len(rows) - len(estimate))
     if options.get("covariance") == "robust":
         scores = weights * evaluate_family(*family, response, predictor)[0]
         halves = (matrix.T * scores).T @ covariance
         covariance = halves.T @ halves
-    elif family[0] in ("gamma", "tweedie", "gaussian"):
-        covariance *= pearson / (len(rows) - len(estimate))
+    else:
+        covariance = model_covariance
     inverses = {"gaussian": lambda x: x, "binomial": lambda x: 1 / (1 + np.exp(-x))}
     means = inverses.get(family[0], np.exp)(predictor)
     transform = get_coefficient_transform(design)
@@ -99,6 +102,7 @@ def fit_reference(case, design):
         "names": list(design.parameter_names),
         "estimates": transform @ estimate,
         "errors": np.sqrt(np.diag(transform @ covariance @ transform.T)),
+        "model_errors": np.sqrt(np.diag(transform @ model_covariance @ transform.T)),
         "deviance": deviance,
         "predictor": predictor,
         "weighted_means": weights * means,
@@ -113,7 +117,7 @@ def assert_matches_reference(fit, reference, path):
         for key in ("name", "estimate", "standard_error")
     )
     assert names == reference["names"], path
-    drift = (np.abs(estimates - reference["estimates"]) / reference["errors"]).max()
+    drift = (np.abs(estimates - reference["estimates"]) / reference["model_errors"]).max()
     assert drift <= fit["manifest"]["diagnostics"]["drift_bound"] + 1e-5, path
     np.testing.assert_allclose(errors, reference["errors"], 0.01, err_msg=path)
     for name, tolerance in (

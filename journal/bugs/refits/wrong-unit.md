@@ -37,6 +37,21 @@ by 1,000 in each of three terms. It also broke what these functions are for: one
 broke the limit, one infinite value refused the fit, and `predict` reported a capped value as outside the fitted range. It was reverted.
 A separate record that is not validated, with a rule for most of the new rows instead of the largest, was not tried.
 
+## Every column and every file
+
+- **Found by:** an independent tester (a model), on refits: `unit_check_omits_columns`, `unit_check_skips_files_beyond_512`, `unit_check_misses_cents`.
+- **Showed:** A mileage in thousands was published inside `cut`, `fillna`, a quotient or an offset, or in one of 800 files. So were cents for euros.
+- **Cause:** The check used validated ranges, which only some columns have, the totals of only 512 files, and the largest value, which must be 100 times the fitted maximum.
+- **Fix:** That separate record is `column_scales`: the geometric mean of a sample of each column, without validation. A unit moves it by exactly its factor,
+  and a placeholder of 9,999,999 in a fifth of the rows by a factor of 4. Each worker reduces its files' means to their extremes, so no reply grows with the files.
+  The limit is a factor of 50, which leaves a factor of 2 for noise. That also covers a tester's lead: the sampled `center` and `scale` of the earlier tests vary by some percent between equal jobs.
+- **Rejected:** Quartiles from a histogram, which would double the size of a worker's reply. Labels, since a new series of codes is no unit.
+  The exposure, since a history of annual rows may be followed by daily ones.
+- **False holds:** `benchmarks/delivery_limits.py` has 0 in 365 nights before and after, with equal largest values, and both detect all 150 faults.
+- **Cost:** One more sample for each column in the validation, and for each new file. With over 512 new files, small ones are no longer read together for the limits.
+  A weight or a product that is truly 50 times larger than all before it needs one acceptance. A fit of 0.6.0 has no `column_scales`, so its first refit has only the earlier tests.
+- **Test:** `programs/refit/test_column_scales.py`.
+
 ## What no check can tell
 
 A month in miles and a month in which people drove 38% less are the same bytes. So are a file with half of its rows in
