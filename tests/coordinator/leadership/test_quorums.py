@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fewround.coordinator.leadership import live_terms, quorums
+from fewround.protocol.sources import SharedLocation
 from fewround.store.records import DatasetRecord, Head
 from tests.support.stores import run_in_event_loop
 
@@ -111,3 +112,12 @@ def test_members_that_replaced_all_committed_ones_confirm_the_store():
     members = {"members": ("b", "c"), "committed_members": ("a",)}
     dataset = DatasetRecord(name="claims", latest_snapshot="1", **counts, **members)
     assert quorums.list_committed_members([dataset]) == {"b", "c"}
+
+
+@pytest.mark.xfail(strict=True, reason="All workers of a shared dataset may be replaced at once.")
+def test_write_to_a_shared_dataset_needs_a_worker():
+    counts = {"worker_count": 1, "replica_count": 1, "worker_local_paths": False}
+    members = {"members": ("a", "b"), "committed_members": ("a", "b"), "shared": SharedLocation()}
+    dataset = DatasetRecord(name="claims", latest_snapshot="1", **counts, **members)
+    holders = quorums.find_holders([dataset], {}, frozenset())
+    assert not quorums.can_confirm_write([quorums.create_quorum(holders.workers, holders)], set())
