@@ -164,7 +164,10 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Five years of snapshots in 2 GiB](store-format.md) | Current |
 | [Leadership, fencing and a full store](store-leadership.md) | Current |
 | [An overload that outlasted a delay of etcd](etcd-overload.md) | Current |
-| [Faults that no node can observe](unobservable-faults.md) | Current |
+| [A quorum of workers for each write](write-quorum.md) | Current |
+| [Each request takes effect once](request-receipts.md) | Current |
+| [Keeping all results](keeping-all-results.md) | Current |
+| [Faults that no node can observe](unobservable-faults.md) | Current, except that [A quorum of workers for each write](write-quorum.md) replaces its two cases of an old store |
 | [Format version 2](format-version-2.md) | Current |
 | [Upgrading to format version 3, and damaged input](format-version-3.md) | Current |
 | [The route table, limited tokens and reloads](token-limits.md) | Current |

@@ -59,6 +59,16 @@ Holds are no longer part of results:
 
 ## Stores, requests and access
 
+- `store/test_cluster_restore.py` (*fault*): two expected failures of 0.5.0 are back, and pass. `test_half_of_the_workers_do_not_confirm_an_old_image` has lost its parameter, since etcd has no rule of its own.
+  In `test_old_image_is_detected_after_a_write_that_most_workers_missed`, the write without any worker is now refused, so one worker returns for it. They replace the two tests that asserted the loss.
+- The same file (*fault*): `test_restart_needs_only_one_worker_that_kept_running` and `test_pause_under_a_leader_that_kept_running_does_not_block_a_restart` have the evidence of that old image. With the same faults and times,
+  they now require `starting`, and service after `store confirm`. The test of a short pause confirms its first restart for that reason. The test of a 30 s pause is deleted with the timer that it tested.
+- `support/leaders.py` and `benchmarks/emulated_workers.py` register with a revision, because a worker without one confirms no store.
+- `coordinator/models/test_decisions.py`: the test of the default bound is deleted with that bound. The test of expiry also requires the later held results, and allows for them in its count.
+  `test_history_is_bounded_and_its_jobs_are_deleted_with_it` keeps night 4 for the same reason.
+- `test_expiry_frees_the_key_of_the_commit` and `compatibility/test_commits.py` require that the delivery's name stays, and still that its key is free.
+- `coordinator/access/test_token_files.py`: a truncated or missing file no longer keeps a token, and a new test requires that. It and `operations/test_alerts.py` make their file invalid without removing tokens.
+
 ## Tables
 
 ## Prices

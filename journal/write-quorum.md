@@ -36,8 +36,6 @@ Submissions, cancellations, refusals, drains and retirements need no quorum, bec
 | A worker fails together with the only coordinator, with three workers and two replicas | Served after the restart | It waits for that worker, or for `store confirm` |
 | A cold start needs a worker that has lost its state directory | Served | `store confirm` |
 
-LATENCY
-
 ## What remains
 
 - Shared datasets add no worker to the set, since all their workers may be replaced at once. A cluster with only those has the rule of 0.6.0, and a strict `xfail` test.

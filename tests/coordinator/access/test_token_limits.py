@@ -200,6 +200,12 @@ def test_a_token_that_cannot_register_a_model_learns_no_name(world):
     assert client.get_status()["workers"] == []  # its only worker is one of other datasets
 
 
+@pytest.mark.xfail(strict=True, reason="All datasets share the names of models.")
+def test_a_limited_administrator_learns_no_name(world):
+    body = {"name": world.other.get_name("a"), "dataset": "motor", "model": MODEL}
+    assert send_request(world.cluster, "/v1/models", body, token=TOKENS[0].token)[0] == 200
+
+
 def test_a_listed_dataset_that_is_absent_reveals_no_other(world):
     status_code, text = send_limited_request(world, "GET", "/v1/datasets/absent")
     assert status_code == 404 and "secret" not in text
