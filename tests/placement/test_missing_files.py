@@ -91,6 +91,7 @@ def test_outdated_copy_is_overwritten_only_once_its_snapshot_has_expired(dataset
     dataset.commit({"a": [RESTATED_X]}, files={X.path: RESTATED_X.block_id})
     disks = {"a": [RESTATED_X], "b": [X], "c": [X]}
     assert list_missing(dataset, "b", disks) == list_missing(dataset, "c", disks) == []
+    assert list_missing(dataset, "b", {"a": [RESTATED_X]}, "blocked") == [("a", X.path)]
     dataset.run(vacuum_dataset(dataset.open_repository(), "claims", VacuumRequest(keep=1)))
     assert list_missing(dataset, "b", disks) == [("a", X.path)]
 

@@ -191,8 +191,19 @@ class Operator:
 
     def stop_worker(self):
         if not self.stopped and (worker := self.choose_leaving_worker()):
-            self.cluster.kill(worker)
-            self.stopped.add(worker)
+            self.kill_worker(worker)
+
+    def kill_worker(self, worker):
+        """It may be the only holder so far, without which the store confirms no write."""
+
+        def is_connected():
+            states = {x["name"]: x["state"] for x in self.client.get_status()["workers"]}
+            return states.get(worker, "missing") != "missing"
+
+        self.cluster.kill(worker)
+        self.stopped.add(worker)
+        wait_until(lambda: not is_connected())
+        self.client.confirm_store()
 
     def restart_nodes(self):
         self.cluster.kill("coordinator-1")

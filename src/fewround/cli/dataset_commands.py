@@ -223,7 +223,8 @@ def run_dataset_missing(arguments: Namespace) -> int:
         print_notice("\n".join(format_section("No worker has a copy of", lost)))
     if blocked := [file["path"] for file in document["blocked"]]:
         title = (
-            f"Not listed, because {arguments.worker} has another file there. If the producer has "
+            f"Not listed, because {arguments.worker} has another file there, or is silent and may "
+            "have one. If the producer has "
             "that file, deliver it from there to all holders and commit it. Otherwise it may be "
             "damaged, or be an earlier snapshot's last copy: move it to the same path below "
             "_retained/NAME/"

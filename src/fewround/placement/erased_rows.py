@@ -3,13 +3,14 @@
 import posixpath
 import re
 from collections import defaultdict
-from collections.abc import Container, Iterable, Mapping, Set
+from collections.abc import Container, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from fewround.datasets.copies import get_file_identity, is_active
 from fewround.datasets.disk_changes import DiskChanges
+from fewround.datasets.globs import match_globs
 from fewround.placement.needed_copies import NeededCopies
 from fewround.protocol.datasets import UNCONVERTED_PREFIX, FileEntry
 from fewround.protocol.deliveries import RETAINED_DIRECTORY
@@ -23,6 +24,7 @@ _RETAINED_PREFIX = re.compile(f"^{RETAINED_DIRECTORY}/[^/]+/")
 
 @dataclass(frozen=True, slots=True)
 class Erasure:
+    globs: Sequence[str]
     block_ids: Set[str]
     snapshot_ids: Set[str]  # all that have any of `block_ids`, expired or not
     holders: Set[str]  # the workers that held any of them at a commit
@@ -61,15 +63,17 @@ def add_remaining_rows(
                 paths.add(posixpath.normpath(file.path))
         unreadable = {problem.path for problem in replicas.inventories[worker].problems}
         for path in paths:
-            entries = filter(None, [find_file(files, path), *views[path]])
+            entries = list(filter(None, [find_file(files, path), *views[path]]))
             is_needed = path in unreadable or any(map(needed.is_needed, entries))
+            if all(x.is_removed and x.block_id not in erasure.block_ids for x in entries):
+                # The table's other readers may need it, until its own `VACUUM`.
+                is_needed |= not match_globs(erasure.globs, [path])
             (kept if is_needed else remaining).add_item(RemainingFile(worker, path))
         kept.add_items(RemainingFile(worker, path) for path in unreadable - paths)
         for file in directories[worker].vacuumed_files if worker in directories else ():
             if get_file_identity(file) in erasure.block_ids:
-                (kept if needed.is_needed(file) else remaining).add_item(
-                    RemainingFile(worker, file.path)
-                )
+                target = kept if needed.is_needed(file) else remaining
+                target.add_item(RemainingFile(worker, file.path))
     scored = [
         RemainingFile(worker, output.path)
         for worker in sorted(outputs)

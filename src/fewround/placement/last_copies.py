@@ -68,9 +68,8 @@ def find_last_copies(
         if is_silent or is_plan_target or worker in block.holders:
             keys_to_check.discard(key)
             check_block(key, block, is_unknown=True)
-    for key, file in {
-        get_file_identity(x): x for x in filter(needed.is_uncommitted, last_files)
-    }.items():
+    uncommitted = {get_file_identity(x): x for x in filter(needed.is_uncommitted, last_files)}
+    for key, file in uncommitted.items():
         check_block(key, HeldBlock(file.block_id, file.path, file.row_count, ()), is_unknown=True)
     for key in keys_to_check:
         check_block(key, changes.blocks.get(key) or replicas.blocks[key], key in unknown)

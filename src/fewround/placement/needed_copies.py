@@ -35,11 +35,22 @@ class NeededCopies:
     def is_superseded(self, file: FileEntry) -> bool:
         """Return whether a backlog or a Delta log has removed `file` before any snapshot had it."""
         key = get_file_identity(file)
-        is_removed = file.is_removed or key in self._superseded_ids
+        is_removed = (file.is_removed and not self._has_new_versions) or key in self._superseded_ids
         return is_removed and key not in self._changes.committed_ids
 
     def iterate_files(self, worker: str) -> Iterator[FileEntry]:
         return filter(self.is_needed, self._changes.replicas.files.get(worker, ()))
+
+    @cached_property
+    def _has_new_versions(self) -> bool:
+        """A commit may state a version whose files a later one has removed."""
+        replicas = self._changes.replicas
+        committed = [table.log for table in replicas.dataset.table_state.tables.values()]
+        logs = filter(None, (inventory.table_log for inventory in replicas.inventories.values()))
+        return not all(
+            any(x.has_same_origin(log) and x.version >= log.content_revision[0] for x in committed)
+            for log in logs
+        )
 
     @cached_property
     def _superseded_ids(self) -> Container[str]:

@@ -2,7 +2,7 @@
 
 import posixpath
 import re
-from collections.abc import Callable, Container, Iterator, Set
+from collections.abc import Callable, Container, Iterable, Iterator, Set
 
 from fewround.blocks.partitions import list_partition_directories
 from fewround.datasets.copies import get_file_identity, is_active
@@ -21,9 +21,16 @@ _JOB_PART_NAME = re.compile(r"part-\d+-tid-(\d+)-")  # see `blocks.scanning.job_
 
 
 def list_missing_files(
-    worker: str, changes: DiskChanges, needed_ids: Container[str], leaving_workers: Set[str]
+    worker: str,
+    changes: DiskChanges,
+    needed_ids: Container[str],
+    leaving_workers: Set[str],
+    earlier_blocks: Iterable[HeldBlock] = (),
 ) -> MissingFiles:
-    """Return the files to copy to `worker`, and those that cannot go to their holder's path."""
+    """Return the files to copy to `worker`, and those that cannot go to their holder's path.
+
+    A silent worker may have each of `earlier_blocks` at its path.
+    """
     target, needed = Target(worker, changes), NeededCopies(changes, needed_ids)
 
     def is_replaceable(file: FileEntry) -> bool:
@@ -37,6 +44,8 @@ def list_missing_files(
             )
         )
 
+    unknown_files = (FileEntry(block.path, block.id, block.row_count) for block in earlier_blocks)
+    unknown_paths = {file.path for file in unknown_files if not is_replaceable(file)}
     files, blocked, renamed = (
         TruncatedList[MissingFile](lambda file: f"{file.path}\0{file.id}") for _ in range(3)
     )
@@ -48,8 +57,10 @@ def list_missing_files(
                 renamed.add_item(source)
             elif not source.holder:
                 files.add_item(source)
-            elif (moved := target.list_moved_files(source, is_replaceable)) is None or (
-                listed.setdefault(source.path, source.id) != source.id
+            elif (
+                source.path in unknown_paths
+                or (moved := target.list_moved_files(source, is_replaceable)) is None
+                or listed.setdefault(source.path, source.id) != source.id
             ):
                 blocked.add_item(source)
             else:

@@ -59,7 +59,7 @@ def get_refused_drain(client, worker):
 def test_unknown_files_include_those_of_earlier_snapshots(cluster, operator, fault, tmp_path):
     replace_months(operator, ["w1"], 1, 2, 3)
     if fault == "stopped":
-        cluster.kill("w0")
+        operator.kill_worker("w0")
     else:
         operator.get_directory("w0").rename(tmp_path / "volume")
     assert get_refused_drain(cluster.client, "w0")["last_copies"][DATASET]["block_count"] == 3
@@ -72,7 +72,7 @@ def test_unknown_files_include_those_of_earlier_snapshots(cluster, operator, fau
 def test_stopped_worker_has_the_uncommitted_files_of_its_last_scan(cluster, operator):
     operator.write_delivery(1, ["w1"])
     cluster.client.get_dataset(DATASET)
-    cluster.kill("w1")
+    operator.kill_worker("w1")
     assert "Start or mount" in cluster.run_command("worker", "drain", "w1", exit_code=3).stdout
 
 
@@ -130,7 +130,7 @@ def test_drain_succeeds_once_the_output_is_scored_again(cluster, operator):
 
 
 def test_restored_job_does_not_replace_a_later_output(cluster, operator, tmp_path):
-    cluster.kill("w0")
+    operator.kill_worker("w0")
     job_id = submit_scoring(cluster, operator.fit, "restored", overwrite=True)
     cluster.back_up_store(tmp_path / "backup.zip")
     cluster.client.cancel_job(job_id)
@@ -175,7 +175,7 @@ def test_erasure_lists_superseded_and_half_vacuumed_files_and_silent_targets(clu
     client, directory = cluster.client, operator.get_directory("w0")
     replace_months(operator, ["w0"], 1, 1)
     target = client.plan_repair(DATASET)["copies"][0]["target"]
-    cluster.kill(target)
+    operator.kill_worker(target)
     first, superseded = sorted(x.relative_to(directory) for x in directory.glob("_retained/*/*/*"))
     hidden = f"{VACUUM_DIRECTORY}/_deliveries/{first}"
     write_file(directory / hidden, (directory / first).read_bytes())
@@ -223,6 +223,26 @@ def test_erasure_keeps_a_delta_file_until_its_deleted_rows_are_purged(cluster):
     assert (outcome["remaining_files"], outcome["kept_files"]) == (expected, [])
 
 
+def test_files_that_a_log_has_removed_are_kept_for_a_later_commit(cluster):
+    client, directory = cluster.client, cluster.data_root / "w0/table"
+    client.create_dataset("table", 1)
+    paths = []
+    for version in range(4):
+        write_deltalake(directory, create_month(str(version)), mode="overwrite")
+        paths += [uri.rpartition("/")[2] for uri in DeltaTable(directory).file_uris()]
+        if version < 2:
+            client.commit_dataset("table")
+
+    def list_remaining_paths(*globs):
+        outcome = client.vacuum_dataset("table", erase=globs)
+        return {file["path"] for file in outcome["remaining_files"]}
+
+    assert list_remaining_paths("*") == {paths[0]}
+    client.commit_dataset("table", table_versions=3)
+    assert list_remaining_paths(paths[0]) == {paths[0]}
+    assert list_remaining_paths("*") == set(paths[:3])
+
+
 @pytest.mark.parametrize("case", ["unreadable log", "diverged replica with an expired log"])
 def test_a_log_that_cannot_be_compared_is_a_last_copy(cluster, case):
     source, replica = (cluster.data_root / worker / "table" for worker in ("w0", "w1"))
@@ -255,7 +275,7 @@ def test_vacuum_keeps_the_snapshot_of_a_waiting_run(cluster, operator):
     client.create_model("frequency", DATASET, FORMULA)
     replace_months(operator, ["w0"], 1)
     replace_months(operator, ["w0"], 2)
-    cluster.kill("w0")
+    operator.kill_worker("w0")
     runs = [
         client._send_request("POST", "/v1/runs", {"dataset": DATASET, "snapshot": snapshot})
         for snapshot in operator.snapshots

@@ -177,7 +177,7 @@ async def _find_erasure(
         await asyncio.to_thread(record_holders, changes)
         if await asyncio.to_thread(any, map(snapshot.has_block, block_ids)):
             snapshot_ids.add(snapshot.id)
-    return Erasure(block_ids, snapshot_ids, holders)
+    return Erasure(request.erase, block_ids, snapshot_ids, holders)
 
 
 def _select_removed_ids(

@@ -4,16 +4,19 @@ import asyncio
 from collections.abc import Container, Mapping, Set
 
 from fewround.coordinator.history.block_states import BlockStates
+from fewround.coordinator.history.expiry import load_earlier_blocks
 from fewround.coordinator.inventories.replica_cache import ReplicaCache
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.outcome import locate_block
 from fewround.placement.needed_copies import iterate_earlier_keys
 from fewround.placement.restoration import list_missing_files
 from fewround.placement.zones import NO_ZONES, Zones
+from fewround.protocol.block_map import BlockMap
 from fewround.protocol.commit import BlockLocation, DatasetDescription, MissingFiles
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.schema import format_definition
 from fewround.protocol.truncation import truncate_locations
+from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
 
 
@@ -42,10 +45,14 @@ async def find_missing_files(
     changes = await cache.compare_disks(repository, name, inventories)
     dataset = changes.replicas.dataset
     needed_ids: Container[str] = ()
-    if await asyncio.to_thread(any, iterate_earlier_keys(changes)):
+    earlier = BlockMap(HeldBlock)
+    if worker not in changes.replicas.workers:
+        earlier = await load_earlier_blocks(repository, dataset)
+    if earlier or await asyncio.to_thread(any, iterate_earlier_keys(changes)):
         needed_ids = await (block_states or BlockStates(repository)).load_all_needed_ids(dataset)
     leaving = {*draining_workers, *dataset.retired_members}
-    return await asyncio.to_thread(list_missing_files, worker, changes, needed_ids, leaving)
+    blocks = (block for _, block in earlier.iterate_items())
+    return await asyncio.to_thread(list_missing_files, worker, changes, needed_ids, leaving, blocks)
 
 
 def _create_description(changes: DiskChanges, single_zone_keys: Set[str]) -> DatasetDescription:
