@@ -30,4 +30,4 @@ None of the other options was built, so they have no measurements.
 
 `tests/end_to_end/operations/test_random_commands.py` gives 80 random commands to four workers, with stopped workers and restarts of the coordinator. It makes every listed copy, deletes every listed
 file, and erases the disk of each drained worker. After each command it reads the disks, without the product's code. Its first run of four seeds failed twice: a superseded file that a worker
-still had at its own path counted as a new file, and no erasure listed it. It has no Delta tables, pieces, shared storage or concurrent commands.
+still had at its own path counted as a new file, and no erasure listed it. Two of nine later seeds found the staged files of a scoring job that had just been refused. It has no Delta tables, pieces, shared storage or concurrent commands.

@@ -7,6 +7,7 @@ import random
 import shutil
 from collections import Counter
 from contextlib import suppress
+from glob import glob
 from itertools import count
 
 import numpy as np
@@ -19,7 +20,7 @@ from fewround.producer.listing import hash_file_as
 from fewround.protocol.deliveries import Addition, Delivery
 from fewround.protocol.delivery_files import encode_delivery
 from tests.support.cluster import wait_until
-from tests.support.outputs import get_output_root, wait_for_result
+from tests.support.outputs import find_paths, get_output_root, wait_for_result
 
 DATASET, OUTPUT, FORMULA = "claims", "prices", "claims ~ age"
 MONTHS, MONTH_ROW_COUNT = (1, 2, 3), 200
@@ -122,9 +123,10 @@ class Operator:
             self.scored = None
         assert unknown <= self.stopped and not outcome["kept_files"], outcome
         for worker in self.list_workers(unknown):
-            roots = self.get_directory(worker), get_output_root(self.cluster) / worker
-            for file in (file for root in roots for file in root.rglob("*.parquet")):
-                assert policy not in read_policies(file), (file, outcome)
+            for root in (self.get_directory(worker), get_output_root(self.cluster) / worker):
+                for path in glob(f"{root}/**/*.parquet*", recursive=True, include_hidden=True):  # noqa: PTH207
+                    with suppress(FileNotFoundError):  # a worker deletes its staged files
+                        assert policy not in read_policies(path), (path, outcome)
 
     def copy_planned_files(self, plan=None):
         plan = plan or self.random.choice(
@@ -151,8 +153,7 @@ class Operator:
         job = self.client.submit(create_scoring(self.fit.result, OUTPUT, **options))
         if wait_for_result(self.cluster, job["job_id"])["status"] == "complete":
             self.scored = sorted(set().union(*self.policies.values()))
-        root = get_output_root(self.cluster)
-        wait_until(lambda: not any(root.glob(f"*/.replaced/{OUTPUT}")))
+        wait_until(lambda: not find_paths(self.cluster, f"*/.replaced/{OUTPUT}"))
 
     def choose_leaving_worker(self):
         """Return None if no other worker would remain for deliveries."""

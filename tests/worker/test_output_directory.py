@@ -107,7 +107,8 @@ def test_replaced_output_is_listed_until_its_successor_is_finished(directory):
     paths = [(output.path, output.job_id) for output in directory.list_outputs()]
     assert paths == [(".replaced/prices/new", "old"), ("prices", "new")]
     directory.answer_request(replace(request, step="finish"))
-    assert [output.job_id for output in directory.list_outputs()] == ["new"]
+    stage_files(directory, "refused", "3")
+    assert [output.path for output in directory.list_outputs()] == ["prices", ".staging/refused"]
 
 
 @pytest.mark.parametrize("damage", [Path.unlink, lambda path: path.write_text("ro")])

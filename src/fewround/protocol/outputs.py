@@ -6,6 +6,8 @@ from msgspec import Meta, Struct
 
 from fewround.protocol.results import Count, Record, Result
 
+STAGING_DIRECTORY = ".staging"  # in a worker's `output_directory`
+
 PartName = Annotated[str, Meta(pattern=r"\Apart-[0-9a-f]{32}\.parquet\Z")]
 
 

@@ -21,10 +21,10 @@ from fewround.errors import RefusalError, abbreviate_names
 from fewround.files import sync_directory, write_atomically
 from fewround.passes.scoring.part_writer import STAGED_SUFFIX
 from fewround.protocol.messages import HeldOutput, OutputReply, OutputRequest
-from fewround.protocol.outputs import OutputManifest
+from fewround.protocol.outputs import STAGING_DIRECTORY, OutputManifest
 
 MANIFEST_NAME = "_manifest.json"
-_STAGING_NAME, _OWNER_NAME, _PREPARED_NAME, _DELETED_NAME = ".staging", "worker", "prepared", "old"
+_OWNER_NAME, _PREPARED_NAME, _DELETED_NAME = "worker", "prepared", "old"
 _BACKUP_NAME = ".replaced"
 
 
@@ -36,7 +36,7 @@ class OutputDirectory:
 
     def create_staging_directory(self, job_id: str) -> Path:
         """Return the job's directory, or raise `RefusalError` if the configuration forbids it."""
-        staging = self._resolve_path() / _STAGING_NAME
+        staging = self._resolve_path() / STAGING_DIRECTORY
         staging.mkdir(parents=True, exist_ok=True)
         if not (staging / _OWNER_NAME).exists():
             write_atomically(staging / _OWNER_NAME, self._worker.encode())
@@ -46,20 +46,26 @@ class OutputDirectory:
 
     def list_staged_jobs(self) -> list[str]:
         with suppress(RefusalError, OSError):
-            return [x.name for x in (self._resolve_path() / _STAGING_NAME).iterdir() if x.is_dir()]
+            return [
+                x.name for x in (self._resolve_path() / STAGING_DIRECTORY).iterdir() if x.is_dir()
+            ]
         return []
 
     def delete_staged_jobs(self, job_ids: Iterable[str]) -> None:
         for job_id in job_ids:
-            shutil.rmtree(self._resolve_path() / _STAGING_NAME / job_id, ignore_errors=True)
+            shutil.rmtree(self._resolve_path() / STAGING_DIRECTORY / job_id, ignore_errors=True)
 
     def list_outputs(self) -> tuple[HeldOutput, ...] | None:
-        """Return the directories that have a manifest, or None if they are unknown."""
+        """Return the directories with a manifest or staged files, or None if they are unknown."""
         with suppress(RefusalError, OSError):
             root = self._resolve_path()
-            if (root / _STAGING_NAME / _OWNER_NAME).exists():  # else it may be an unmounted volume
+            if (
+                root / STAGING_DIRECTORY / _OWNER_NAME
+            ).exists():  # else it may be an unmounted volume
                 directories = sorted([*root.iterdir(), *root.glob(f"{_BACKUP_NAME}/*/*")])
-                return tuple(filter(None, (_describe_output(root, x) for x in directories)))
+                outputs = filter(None, (_describe_output(root, x) for x in directories))
+                jobs = self.list_staged_jobs()
+                return *outputs, *(HeldOutput(f"{STAGING_DIRECTORY}/{x}", x, "", "") for x in jobs)
         return None
 
     def answer_request(self, request: OutputRequest) -> OutputReply:
@@ -101,7 +107,7 @@ class OutputDirectory:
 
     def _run_step(self, request: OutputRequest, target: Path, is_unfinished: bool) -> bool:
         """Return False if a file is lost."""
-        staging = target.parent / _STAGING_NAME / request.job_id
+        staging = target.parent / STAGING_DIRECTORY / request.job_id
         prepared = staging / _PREPARED_NAME
         if request.files and _is_complete(target, request):
             sync_directory(target.parent)
@@ -190,7 +196,7 @@ class OutputDirectory:
         if problem := find_overlap(path, self._data_directory):
             raise _refuse_configuration(f"On {self._worker}, {problem}.")
         with suppress(FileNotFoundError):
-            owner_path = path / _STAGING_NAME / _OWNER_NAME
+            owner_path = path / STAGING_DIRECTORY / _OWNER_NAME
             if (owner := owner_path.read_text(errors="replace")) != self._worker:
                 raise _refuse_configuration(
                     f"The output_directory of {self._worker} belongs to the worker {owner}. Give"

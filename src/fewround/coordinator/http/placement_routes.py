@@ -14,7 +14,7 @@ from fewround.coordinator.http.middleware import create_json_response, get_submi
 from fewround.coordinator.http.requests import read_query
 from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.http.routes import create_description_response, get_local_dataset_name
-from fewround.coordinator.jobs.output_records import list_held_outputs, list_output_holders
+from fewround.coordinator.jobs.output_records import list_needed_outputs, list_output_holders
 from fewround.coordinator.leadership.leader import Leader
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.replicas import ReplicaIndex
@@ -119,7 +119,7 @@ async def _drain_worker(request: web.Request, leader: Leader) -> web.Response:
     for name in undeclared:
         last_copies[name] = await _find_undeclared_copies(leader, name, worker)
     last_copies = {name: found for name, found in last_copies.items() if found}
-    outputs = [output.path for output in list_held_outputs(repository, worker, reply)]
+    outputs = [output.path for output in list_needed_outputs(repository, worker, reply)]
     return create_json_response(
         DrainStatus(
             worker=worker,
@@ -189,7 +189,7 @@ async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
         if not query.allow_loss:
             found = await placement.find_last_copies(leader, worker)
             reply = (await leader.jobs.outputs.list_directories(worker=worker)).get(worker)
-            held = list_held_outputs(leader.repository, worker, reply)
+            held = list_needed_outputs(leader.repository, worker, reply)
             _check_last_copies(found, [x.path for x in held if x.dataset == name], worker, replicas)
         fields = {"dataset": name, "worker": worker, "allow_loss": query.allow_loss}
         with audit_write("worker_retired", submitter=get_submitter(request).name, **fields):

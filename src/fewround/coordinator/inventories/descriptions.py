@@ -48,7 +48,7 @@ async def find_missing_files(
     earlier = BlockMap(HeldBlock)
     if worker not in changes.replicas.workers:
         earlier = await load_earlier_blocks(repository, dataset)
-    if earlier or await asyncio.to_thread(any, iterate_earlier_keys(changes)):
+    if len(earlier) or await asyncio.to_thread(any, iterate_earlier_keys(changes)):
         needed_ids = await (block_states or BlockStates(repository)).load_all_needed_ids(dataset)
     leaving = {*draining_workers, *dataset.retired_members}
     blocks = (block for _, block in earlier.iterate_items())

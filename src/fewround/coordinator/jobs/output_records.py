@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from fewround.protocol.api import FINAL_STATES
 from fewround.protocol.messages import DirectoryReply, HeldOutput
+from fewround.protocol.outputs import STAGING_DIRECTORY
 from fewround.store.records import OUTPUT_PREFIX, OutputRecord
 from fewround.store.repository import Repository
 
@@ -43,10 +44,18 @@ def list_output_holders(repository: Repository) -> set[str]:
     }
 
 
+def list_needed_outputs(
+    repository: Repository, worker: str, reply: DirectoryReply | None
+) -> list[HeldOutput]:
+    """Return those of `list_held_outputs` that replicas would not score again by themselves."""
+    outputs = list_held_outputs(repository, worker, reply)
+    return [output for output in outputs if not output.path.startswith(f"{STAGING_DIRECTORY}/")]
+
+
 def list_held_outputs(
     repository: Repository, worker: str, reply: DirectoryReply | None
 ) -> list[HeldOutput]:
-    """Return the outputs that `worker` has or is about to publish.
+    """Return the outputs that `worker` has, has staged, or is about to publish.
 
     Unless `reply` lists its directories, it may have each one that the store records for it.
     """
