@@ -96,6 +96,7 @@ class BlockFile(Struct, frozen=True, array_like=True, gc=False):
     schema: bytes  # an encoded `Schema`, with the partition columns
     view: FileView | None = None  # the other fields, except for the checksums, describe its result
     remote: RemoteObject | None = None  # `path` is then only a label
+    uncompressed_bytes: int = 0  # of its pages; 0 if release 0.6.0 has scanned it
 
     @property
     def all_names(self) -> tuple[str, ...]:
@@ -115,6 +116,10 @@ class BlockFile(Struct, frozen=True, array_like=True, gc=False):
     @property
     def size(self) -> int:
         return self.signature[2]
+
+    def estimate_decoded_bytes(self) -> int:
+        value_count = len(self.column_names) * (self.stop - self.start)
+        return max(8 * value_count, self.uncompressed_bytes)
 
 
 def is_timestamp_recent(status: os.stat_result) -> bool:
@@ -153,14 +158,15 @@ def inspect_file(
         arrow_schema = restore_writer_types(reader.schema_arrow, metadata)
         schema = _encode_file_schema(file, reader, arrow_schema, partitions)
         start = piece.start if piece else 0
-        expanded_sizes = _measure_prefixed_text(file, metadata, on_progress)
+        group_sizes = _measure_prefixed_text(file, metadata, on_progress)
+        for index in range(metadata.num_row_groups):
+            group_sizes[index] += metadata.row_group(index).total_byte_size
         run_counts = _count_run_columns(file, metadata, arrow_schema)
-    rows = _compute_segment_boundaries(metadata, expanded_sizes, run_counts)
+    rows = _compute_segment_boundaries(metadata, group_sizes, run_counts)
     boundaries = tuple(start + row for row in rows)
     names = tuple(sys.intern(name) for name in arrow_schema.names)
-    return BlockFile(
-        path, signature, checksums, block_id, partitions, names, boundaries, piece, schema
-    )
+    fields = path, signature, checksums, block_id, partitions, names, boundaries, piece, schema
+    return BlockFile(*fields, uncompressed_bytes=min(max(group_sizes.total(), 0), sys.maxsize))
 
 
 def read_footer(file: VerifiedFile, uses_arrow_schema: bool = True) -> pq.FileMetaData:
@@ -350,7 +356,7 @@ def _count_run_columns(
 
 
 def _compute_segment_boundaries(
-    metadata: pq.FileMetaData, expanded_sizes: Counter[int], run_counts: Counter[int]
+    metadata: pq.FileMetaData, group_sizes: Counter[int], run_counts: Counter[int]
 ) -> list[int]:
     """Divide a file into segments, the units of decoding and caching.
 
@@ -361,9 +367,8 @@ def _compute_segment_boundaries(
         row_count = stop - start
         if not row_count:
             continue
-        byte_count = metadata.row_group(index).total_byte_size + expanded_sizes[index]
         value_bytes = 8 * metadata.num_columns - (8 - _RUN_VALUE_BYTES) * run_counts[index]
-        row_bytes = max(value_bytes, byte_count // row_count, 1)
+        row_bytes = max(value_bytes, group_sizes[index] // row_count, 1)
         row_limit = max(min(MAXIMUM_SEGMENT_ROWS, MAXIMUM_SEGMENT_BYTES // row_bytes), 256)
         is_shared = row_count < MINIMUM_SEGMENT_ROWS and len(boundaries) > 1
         if is_shared and stop - boundaries[-2] <= min(row_limit, 4 * MINIMUM_SEGMENT_ROWS):

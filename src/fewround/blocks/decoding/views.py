@@ -88,7 +88,7 @@ def delete_rows(file: BlockFile, positions: NDArray[np.integer[Any]]) -> BlockFi
     bits = np.packbits(is_kept).tobytes()
     view = replace(
         file.view or FileView(),
-        kept_rows=zstandard.compress(bits),
+        kept_rows=bytes(memoryview(zstandard.compress(bits))),  # the copy has no spare capacity
         stored_segments=tuple(stored_segments),
     )
     block_id = _derive_block_id(file, xxhash.xxh3_128_hexdigest(bits))

@@ -10,7 +10,7 @@ import msgspec
 import xxhash
 
 from fewround.blocks.reading.reader import BlockReader
-from fewround.blocks.records import MINIMUM_SEGMENT_ROWS, BlockFile
+from fewround.blocks.records import MAXIMUM_SEGMENT_BYTES, MINIMUM_SEGMENT_ROWS, BlockFile
 from fewround.columns.construction import concatenate_columns
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.rows import MERGED_ID_PREFIX, Batch
@@ -32,14 +32,16 @@ def iterate_merged_batches(
 ) -> Iterator[Batch]:
     """Yield the same rows, with adjacent small files merged if their columns have one type."""
     group: list[BlockFile] = []
-    row_count = 0
+    row_count = byte_count = 0
     for index, (block_id, start, stop) in enumerate(ranges):
         is_small = len(ranges) > 1 and stop - start < MINIMUM_SEGMENT_ROWS
         file = reader.find_unchanged_file(dataset, block_id, start, stop) if is_small else None
         is_full = row_count >= _MAXIMUM_ROW_COUNT or len(group) == _MAXIMUM_FILE_COUNT
+        file_bytes = file.estimate_decoded_bytes() if file else 0
+        is_full |= byte_count + file_bytes > MAXIMUM_SEGMENT_BYTES
         if group and (file is None or is_full or file.all_names != group[0].all_names):
             yield from _merge_files(dataset, group, reader, column_names)
-            group, row_count = [], 0
+            group, row_count, byte_count = [], 0, 0
         if file is None:
             for next_range in ranges[index + 1 : index + 2]:
                 reader.prefetch_rows(dataset, *next_range, column_names)
@@ -47,6 +49,7 @@ def iterate_merged_batches(
         else:
             group.append(file)
             row_count += stop - start
+            byte_count += file_bytes
     if group:
         yield from _merge_files(dataset, group, reader, column_names)
 

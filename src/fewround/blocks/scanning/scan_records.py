@@ -17,7 +17,7 @@ from fewround.blocks.records import BlockFile, inspect_file, is_timestamp_recent
 from fewround.blocks.scanning.directories import describe_read_error
 from fewround.resources import count_usable_cores
 
-RECORD_FORMAT = "records 20"  # must change with `ScanRecord` and `BlockFile`
+RECORD_FORMAT = "records 20"  # must change unless earlier `ScanRecord`s stay readable and valid
 _MINIMUM_THREADED_BYTES = 2**20  # threads would only contend for the GIL over smaller files
 
 
