@@ -55,6 +55,15 @@ def test_versions_are_committed(cluster, store, name, location):
     check_fit(cluster, name, first_rows, snapshot="latest")
 
 
+def test_field_ids_do_not_count_without_column_mapping(cluster, name, root):
+    rows, directory = create_rows(0), root / "mount" / name
+    fields = [field.with_metadata({"PARQUET:field_id": "1"}) for field in rows.schema]
+    write_deltalake(directory, rows.cast(pa.schema(fields)))
+    cluster.client.create_dataset(name, location=f"file://{directory}")
+    cluster.run_command("dataset", "commit", name, "--table-version", "000")
+    check_fit(cluster, name, rows)
+
+
 def test_a_table_that_was_created_again_needs_a_statement(cluster, store, name):
     location = f"s3://lake/{name}"
     create_table(cluster, store, name, location)

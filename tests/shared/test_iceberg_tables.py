@@ -10,9 +10,15 @@ from decimal import Decimal
 import pyarrow as pa
 import pytest
 from pyiceberg.manifest import DataFileContent, FileFormat
+from pyiceberg.table.update import RemoveSnapshotRefUpdate
 from pyiceberg.types import LongType
 
 from fewround import RefusalError
+from fewround.locations.objects import StorageError
+from fewround.locations.storage import Storage
+from fewround.protocol.shares import ListingQuery, unpack_sources
+from fewround.protocol.sources import decode_source
+from fewround.shared.listings import Lister
 from tests.support.shared_clusters import (
     FORMULA,
     check_fit,
@@ -22,6 +28,7 @@ from tests.support.shared_clusters import (
     get_obstacle,
 )
 from tests.support.table_writers import (
+    PATH_FIELD_ID,
     add_delete_file,
     add_deletion_vector,
     add_position_deletes,
@@ -74,6 +81,109 @@ def test_an_expired_committed_snapshot_needs_no_statement(cluster, name, table):
     expired_ids = [snapshot.snapshot_id for snapshot in table.snapshots()[:-1]]
     table.maintenance.expire_snapshots().by_ids(expired_ids).commit()
     commit_and_check(cluster, name, table)
+
+
+def expire_snapshots(table):
+    table.maintenance.expire_snapshots().older_than(datetime(2100, 1, 1, tzinfo=UTC)).commit()
+
+
+@pytest.mark.parametrize("change", ["replacement", "rollback", "branch", "lost metadata"])
+def test_an_ancestry_that_is_not_shown_is_a_conflict(cluster, store, name, table, change):
+    first_id, options = table.snapshots()[0].snapshot_id, {}
+    commit_and_check(cluster, name, table)
+    if change == "replacement":
+        table.catalog.commit_table(table, (), (RemoveSnapshotRefUpdate(ref_name="main"),))
+        table.refresh()
+    elif change == "rollback":
+        table.manage_snapshots().rollback_to_snapshot(first_id).commit()
+    elif change == "branch":
+        table.manage_snapshots().create_branch(first_id, "trial").commit()
+        options = {"table_versions": "trial"}
+    for month in (2, 3):
+        table.append(create_rows(month), branch=options.get("table_versions", "main"))
+    expire_snapshots(table)
+    for entry in table.refresh().metadata.metadata_log if change == "lost metadata" else ():
+        store.delete_object(entry.metadata_file)
+    assert get_obstacle(cluster, name, **options)[0] == "table_conflict"
+    outcome = cluster.client.commit_dataset(name, allow_rollback=True, **options)
+    assert outcome["row_count"] == {"replacement": 8000, "lost metadata": 16000}.get(change, 12000)
+
+
+def test_a_snapshot_id_does_not_undo_a_committed_schema(cluster, name, table):
+    snapshot_id = table.current_snapshot().snapshot_id
+    first_rows = commit_and_check(cluster, name, table, table_versions=snapshot_id)
+    table.update_schema().delete_column("age").commit()
+    table.update_schema().rename_column("month", "age").commit()
+    commit_and_check(cluster, name, table)
+    code, message = get_obstacle(cluster, name, table_versions=snapshot_id)
+    assert code == "table_conflict" and "schema" in message
+    cluster.client.commit_dataset(name, table_versions=snapshot_id, allow_rollback=True)
+    check_fit(cluster, name, first_rows, snapshot="latest")
+    commit_and_check(cluster, name, table)
+
+
+def test_a_tag_is_found_by_its_exact_name(cluster, name, table):
+    first_id, second_id = (snapshot.snapshot_id for snapshot in table.snapshots())
+    tags = {"01": first_id, "month=2030-01": first_id, "9" * 23: first_id, "1": second_id}
+    for tag, snapshot_id in tags.items():
+        table.manage_snapshots().create_tag(snapshot_id, tag).commit()
+    for tag, snapshot_id in tags.items():
+        output = cluster.run_command("dataset", "commit", name, "--table-version", tag).stdout
+        assert f"version {snapshot_id}" in output
+
+
+@pytest.mark.parametrize("format_version", ["1", "2"])
+def test_a_file_that_is_imported_again_is_read_again(cluster, store, catalog, name, format_version):
+    uri, rows = f"s3://lake/imported/{name}.parquet", create_rows(0)
+    properties = {"format-version": format_version}
+    table = catalog.create_table(f"motor.{name}", rows.schema, properties=properties)
+    cluster.client.create_dataset(name, iceberg=f"lake:motor.{name}")
+    corrected = rows.set_column(5, "claims", rows["claims"].take(list(range(3999, -1, -1))))
+    for content in (rows, corrected):
+        store.write_object(uri, encode_parquet(content, compression="none", use_dictionary=False))
+        table.add_files([uri])
+        commit_and_check(cluster, name, table)
+        table.delete()
+
+
+def test_format_version_1_needs_no_uuid(cluster, store, catalog, name):
+    rows, properties = create_rows(0), {"format-version": "1"}
+    table = catalog.create_table(f"motor.{name}", rows.schema, properties=properties)
+    table.append(rows)
+    metadata = json.loads(store.read_object(table.metadata_location))
+    del metadata["table-uuid"]
+    store.write_object(table.metadata_location, json.dumps(metadata).encode())
+    cluster.client.create_dataset(name, iceberg=f"lake:motor.{name}")
+    cluster.client.commit_dataset(name)
+    check_fit(cluster, name, rows)
+
+
+@pytest.mark.parametrize("bounds", [(b"z", b"a"), (b"s3://lake", b"s3://lake")])
+def test_wrong_bounds_hide_no_position_delete(cluster, store, name, table, bounds):
+    file = list_data_files(table)[0]
+    content = encode_parquet(pa.table({"file_path": [file.file_path] * 2, "pos": [0, 1]}))
+    lower, upper = ({PATH_FIELD_ID: bound} for bound in bounds)
+    add_delete_file(
+        store, table, file, content, record_count=2, lower_bounds=lower, upper_bounds=upper
+    )
+    assert cluster.client.commit_dataset(name)["row_count"] == 7998
+
+
+def test_a_source_names_only_the_delete_files_with_its_rows(store, table, tmp_path):
+    for file in list_data_files(table):
+        add_position_deletes(store, table, {file: [0]}, has_bounds=False)
+    lister = Lister(Storage(["s3://lake"]), tmp_path)
+    listing = lister.list_location("rows", ListingQuery(table.metadata_location, ""))
+    assert [len(decode_source(key).deletions) for key in unpack_sources(listing.sources)] == [1, 1]
+
+
+def test_an_avro_codec_without_its_package_is_named(store, table, tmp_path):
+    uri = table.current_snapshot().manifest_list
+    store.write_object(uri, store.read_object(uri).replace(b"\x0edeflate", b"\x0csnappy"))
+    with pytest.raises(StorageError, match=r"pyiceberg\[snappy\]"):
+        Lister(Storage(["s3://lake"]), tmp_path).list_location(
+            "rows", ListingQuery(table.metadata_location, "")
+        )
 
 
 def test_columns_are_matched_by_field_id(cluster, store, name, table):
@@ -197,7 +307,7 @@ def test_a_manifest_list_without_its_last_block_is_refused(cluster, store, name,
     sync_marker = content[-16:]
     store.write_object(uri, content[: content[:-16].rindex(sync_marker) + 16])
     code, message = get_obstacle(cluster, name)
-    assert code == "unreadable_files" and uri in message
+    assert code == "unreadable_files" and uri in message and "total-data-files" in message
     store.write_object(uri, content)
     commit_and_check(cluster, name, table)
 

@@ -5,6 +5,7 @@ import threading
 import numpy as np
 import pyarrow as pa
 import pytest
+from deltalake import write_deltalake
 
 from fewround.blocks.reading.reader import BlockReader, BlockUnavailableError
 from fewround.locations import s3
@@ -137,3 +138,64 @@ def test_an_incomplete_page_does_not_end_a_listing(store, body):
     with pytest.raises(StorageError) as error:
         list(Storage(["s3://lake"]).list_objects("s3://lake/pages"))
     assert error.value.cause == "unavailable"
+
+
+def truncate_responses(store, suffix, has_length):
+    """Let each GET of an object with `suffix` end after a line, as through a faulty proxy."""
+
+    def create_response(method, path):
+        if method != "GET" or not path.endswith(suffix):
+            return None
+        response = store.client.get_object(Bucket="lake", Key=path.removeprefix("/lake/"))
+        body = response["Body"].read().partition(b"\n")[0][:1000] + b"\n"
+        length = len(body) if has_length else None
+        headers = {"ETag": response["ETag"], "Content-Length": length, "Connection": "close"}
+        return 200, headers, body
+
+    store.proxy.fault = create_response
+
+
+@pytest.mark.parametrize("has_length", [False, True])
+def test_a_truncated_response_for_a_log_is_not_kept(store, tmp_path, has_length):
+    uri = f"s3://lake/truncated-log-{has_length}"
+    for _ in range(2):
+        write_deltalake(
+            uri, pa.table({"x": [1]}), mode="append", storage_options=store.delta_options
+        )
+    lister = SharedScanner(tmp_path, tmp_path, [uri]).lister
+    truncate_responses(store, "1.json", has_length)
+    with pytest.raises(StorageError) as error:
+        lister.list_location("rows", ListingQuery(uri, ""))
+    assert error.value.cause == "unavailable"
+    store.proxy.reset()
+    assert len(unpack_sources(lister.list_location("rows", ListingQuery(uri, "")).sources)) == 2
+
+
+@pytest.mark.parametrize("has_length", [False, True])
+def test_a_truncated_download_shows_no_overwrite(store, tmp_path, has_length):
+    store.write_object(uri := "s3://lake/truncated/a.parquet", content := encode_numbers(0))
+    loader = loading.SourceLoader(Storage(["s3://lake"]), tmp_path, lambda: None)
+    truncate_responses(store, ".parquet", has_length)
+    with pytest.raises(StorageError) as error:
+        loader.load_source(Source(uri, 20, len(content)), ShareItem(True, "committed"), {}, None)
+    assert error.value.cause == "unavailable"
+
+
+def test_a_bare_status_400_has_the_credentials_read_again(store):
+    backend, store.proxy.fault = s3.S3Backend(), lambda *_: (400, {}, b"")
+    with pytest.raises(StorageError) as error:
+        backend.get_info("s3://lake/a")
+    assert error.value.cause == "credentials"
+
+
+def test_a_worker_without_the_store_gives_up_all_files_without_a_copy(store, tmp_path):
+    for index in range(3):
+        store.write_object(f"s3://lake/unreachable/{index}.parquet", encode_numbers(index))
+    scanner, file = load_location(tmp_path, "s3://lake/unreachable", copy_bytes=0)
+    wait_until(lambda: len(scanner.list_files()) == 3)
+    store.proxy.fault = lambda *_: (404, {}, b"No backend")
+    with pytest.raises(BlockUnavailableError):
+        list(iterate_values(scanner, file))
+    wait_until(lambda: not scanner.list_files())
+    store.proxy.reset()
+    wait_until(lambda: len(scanner.list_files()) == 3)

@@ -1,5 +1,7 @@
 """Parquet files in S3 and on a shared file system follow the rules of a scan and of deliveries."""
 
+import shutil
+
 import pyarrow as pa
 import pytest
 
@@ -137,6 +139,8 @@ def test_other_objects_are_refused_by_name(cluster, store, name, location, path,
     obstacle = get_obstacle(cluster, name)
     assert obstacle[0] == code and text in obstacle[1]
     store.delete_object(f"{location}/{path}")
+    if location.startswith("file://") and "/" in path:
+        shutil.rmtree(f"{location.removeprefix('file://')}/{path.partition('/')[0]}")
     assert cluster.client.commit_dataset(name)["row_count"] == len(rows)
 
 

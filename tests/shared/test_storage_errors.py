@@ -2,11 +2,14 @@
 
 import math
 import subprocess
+import threading
+import time
 
 import pytest
 
 from fewround import RefusalError
 from fewround.cluster.formats import format_toml
+from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.resources import count_usable_cores
 from tests.support.cluster import COMMAND, create_environment, wait_until
 from tests.support.object_store import ACCESS_KEY, StoreProxy, create_error_response
@@ -69,7 +72,7 @@ def test_a_commit_is_refused_with_the_cause_and_passes_later(cluster, store, nam
     store.proxy.fault = lambda *_: FAULTS[cause]
     assert cluster.client.commit_dataset(name, delivery_name="first")["status"] == "unchanged"
     with pytest.raises(RefusalError, match=f"{cause}.*--snapshot"):
-        check_fit(cluster, name, rows)
+        check_fit(cluster, name, rows, delay_timeout=0)
     check_fit(cluster, name, rows, snapshot="first")
 
 
@@ -86,6 +89,45 @@ def test_a_job_is_delayed_with_the_cause_until_the_store_recovers(cluster, store
     for path in cluster.state_directory.rglob("*"):
         content = path.read_bytes() if path.is_file() else b""
         assert ACCESS_KEY.encode() not in content and store.secret_key.encode() not in content
+
+
+def test_a_throttled_listing_delays_a_submission(cluster, store, name):
+    rows = create_dataset(cluster, store, name)
+    cluster.client.commit_dataset(name)
+    faults = [FAULTS["throttling"]] * 4  # a request has three attempts
+    store.proxy.fault = lambda *_: faults.pop() if faults else None
+    check_fit(cluster, name, rows)
+    assert not faults
+
+
+def test_a_worker_that_reports_its_loads_is_not_silent(cluster, store, name):
+    file_count = 90
+    for index in range(file_count):
+        store.write_object(f"s3://lake/{name}/{index}", encode_parquet(create_rows(index, 10)))
+    cluster.client.create_dataset(name, location=f"s3://lake/{name}")
+    lock = threading.Lock()
+
+    def delay_download(_, path):
+        if "?" not in path:
+            with lock:
+                time.sleep(2 * SILENT_SECONDS / file_count)
+
+    store.proxy.fault = delay_download
+    outcome = cluster.client.commit_dataset(name, availability_timeout=0)
+    assert outcome["row_count"] == 10 * file_count
+
+
+def test_a_moved_file_is_awaited_for_an_earlier_snapshot(cluster, store, name):
+    store.write_object(f"s3://lake/{name}/a", content := encode_parquet(rows := create_rows(0)))
+    cluster.client.create_dataset(name, location=f"s3://lake/{name}")
+    cluster.client.commit_dataset(name, delivery_name="first")
+    store.delete_object(f"s3://lake/{name}/a")
+    store.write_object(f"s3://lake/{name}/moved/a", content)
+    store.write_object(f"s3://lake/{name}/b", encode_parquet(create_rows(1)))
+    cluster.client.commit_dataset(name, expect_rows=8000)
+    store.proxy.fault = lambda _, path: time.sleep(5 * ("/moved/" in path))
+    erase_workers(cluster)
+    check_fit(cluster, name, rows, snapshot="first")
 
 
 def test_a_truncated_response_is_never_a_block(cluster, store, name):

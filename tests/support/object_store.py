@@ -126,7 +126,8 @@ class StoreProxy:
                 with suppress(OSError):
                     self.send_response_only(status)
                     for name, value in ({"Content-Length": len(body)} | headers).items():
-                        self.send_header(name, value)
+                        if value is not None:
+                            self.send_header(name, value)
                     self.end_headers()
                     self.wfile.write(b"" if self.command == "HEAD" else body)
 

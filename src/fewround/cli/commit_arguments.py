@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from argparse import ArgumentTypeError, Namespace, _ActionsContainer
 
 from fewround import TYPE_CHECKING
@@ -169,4 +170,5 @@ def _parse_table_version(text: str) -> tuple[str, int | str]:
     table, _, version = text.rpartition("=")
     if version in ("", "latest") or version.startswith("-"):  # the default is the latest
         raise ArgumentTypeError(f"{text!r} does not have the form [TABLE=]N, such as 12")
-    return table, int(version) if version.isdecimal() else version
+    is_number = re.fullmatch("0|[1-9][0-9]{0,18}", version) and int(version) < 2**63
+    return table, int(version) if is_number else version  # a tag may be named 01

@@ -3,15 +3,19 @@
 import os
 import stat
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from fewround.locations.objects import (
     CHUNK_BYTES,
+    ByteRange,
+    Directory,
+    ListDirectory,
     ObjectInfo,
     ObjectStream,
     StorageError,
     create_changed_error,
+    create_loop_error,
     create_missing_error,
 )
 from fewround.uris import FILE_PREFIX, find_allowed_location
@@ -22,8 +26,15 @@ class FileSystemBackend:
         self._roots = [uri for uri in allowed_locations if uri.startswith(FILE_PREFIX)]
 
     def list_objects(self, uri: str, start_after: str) -> Iterator[ObjectInfo]:
-        first_uri = f"{uri}/{start_after}"
+        first_uri = start_after and f"{uri}/{start_after}"
         return (info for info in self._walk_directory(uri, frozenset()) if info.uri > first_uri)
+
+    def open_tree(self, uri: str) -> ListDirectory:
+        """A directory is read only when it is listed, so a hidden one causes no error."""
+        return lambda directory_uri: (self._read_directory(directory_uri) or (0, Directory()))[1]
+
+    def resolve_links(self, uri: str) -> str | None:
+        return self._find_allowed_uri(os.path.realpath(_get_path(uri)))
 
     def get_info(self, uri: str) -> ObjectInfo:
         with self._open_path(uri, stat.S_IFREG) as descriptor:
@@ -31,7 +42,7 @@ class FileSystemBackend:
 
     @contextmanager
     def open_object(
-        self, uri: str, etag: str, version_id: str, byte_range: tuple[int, int] | None
+        self, uri: str, etag: str, version_id: str, byte_range: ByteRange | None, size: int | None
     ) -> Iterator[ObjectStream]:
         with self._open_path(uri, stat.S_IFREG) as descriptor:
             info = _describe_file(uri, os.fstat(descriptor))
@@ -43,21 +54,35 @@ class FileSystemBackend:
         self, uri: str, ancestors: frozenset[tuple[int, int]]
     ) -> Iterator[ObjectInfo]:
         """Yield the files in the order of S3, which compares whole keys."""
+        if (found := self._read_directory(uri)) is None:
+            return
+        inode, directory = found
+        if inode in ancestors:
+            raise create_loop_error(uri)
+        yield ObjectInfo(f"{uri}/", 0, "")
+        for name in sorted([*directory.files, *(f"{x}/" for x in directory.subdirectories)]):
+            if name in directory.files:
+                yield directory.files[name]
+            else:
+                yield from self._walk_directory(f"{uri}/{name[:-1]}", ancestors | {inode})
+
+    def _read_directory(self, uri: str) -> tuple[tuple[int, int], Directory] | None:
+        """Return its device and inode, and its entries. As in S3, a file is no directory."""
         try:
             with self._open_path(uri, stat.S_IFDIR) as descriptor, _convert_errors(uri):
                 status = os.fstat(descriptor)
-                entries = _list_entries(descriptor)
+                return (status.st_dev, status.st_ino), _list_entries(uri, descriptor)
         except StorageError as error:
-            if error.cause == "missing":  # like an empty prefix
-                return
+            if error.cause in ("missing", "invalid"):
+                return None
             raise
-        if (inode := (status.st_dev, status.st_ino)) in ancestors:
-            raise StorageError("invalid", f"{uri} is a symbolic link to a directory above it.")
-        for name, status in entries:
-            if stat.S_ISDIR(status.st_mode):
-                yield from self._walk_directory(f"{uri}/{name}", ancestors | {inode})
-            else:
-                yield _describe_file(f"{uri}/{name}", status)
+
+    def _find_allowed_uri(self, real_path: bytes) -> str | None:
+        """Return the URI of `real_path` below a root, which may itself be a symbolic link."""
+        uri = _create_uri(real_path)
+        roots = {_create_uri(os.path.realpath(_get_path(root))): root for root in self._roots}
+        found = find_allowed_location(uri, sorted(roots, key=len))
+        return found and roots[found] + uri.removeprefix(found)
 
     @contextmanager
     def _open_path(self, uri: str, file_type: int) -> Iterator[int]:
@@ -66,8 +91,7 @@ class FileSystemBackend:
             handle = os.open(_get_path(uri), os.O_PATH)
             try:
                 link = Path(f"/proc/self/fd/{handle}")
-                roots = (_create_uri(os.path.realpath(_get_path(root))) for root in self._roots)
-                if find_allowed_location(_create_uri(bytes(link.readlink())), roots) is None:
+                if self._find_allowed_uri(bytes(link.readlink())) is None:
                     message = f"{uri} is a symbolic link to a path outside allowed_locations."
                     raise StorageError("forbidden", message)
                 if stat.S_IFMT(os.fstat(handle).st_mode) != file_type:
@@ -82,20 +106,25 @@ class FileSystemBackend:
             os.close(descriptor)
 
 
-def _list_entries(descriptor: int) -> list[tuple[str, os.stat_result]]:
-    """A broken link has its own status, so that reading it reports the cause."""
-    entries = []
+def _list_entries(uri: str, descriptor: int) -> Directory:
+    """A broken link is a file with its own status, so that reading it reports the cause."""
+    directory = Directory()
     with os.scandir(descriptor) as items:
         for item in items:
             name = os.fsencode(item.name).decode(errors="surrogateescape")
             if name in (".snapshot", ".snapshots", ".zfs"):  # they repeat the whole directory
                 continue
-            try:
-                entries.append((name, item.stat()))
-            except FileNotFoundError:
-                if item.is_symlink():
-                    entries.append((name, item.stat(follow_symlinks=False)))
-    return sorted(entries, key=lambda entry: entry[0] + "/" * stat.S_ISDIR(entry[1].st_mode))
+            with suppress(FileNotFoundError):  # deleted since the directory was read
+                status = item.stat(follow_symlinks=False)
+                if stat.S_ISLNK(status.st_mode):
+                    directory.links.add(name)
+                    with suppress(OSError):
+                        status = item.stat()
+                if stat.S_ISDIR(status.st_mode):
+                    directory.subdirectories.add(name)
+                else:
+                    directory.files[name] = _describe_file(f"{uri}/{name}", status)
+    return directory
 
 
 def _read_chunks(descriptor: int, info: ObjectInfo, start: int, stop: int) -> Iterator[bytes]:

@@ -5,6 +5,7 @@ botocore never follows a redirect's `Location`. It repeats the request for the s
 
 import re
 import threading
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from typing import Any
@@ -17,6 +18,9 @@ from botocore.config import Config
 
 from fewround.locations.objects import (
     CHUNK_BYTES,
+    ByteRange,
+    Directory,
+    ListDirectory,
     ObjectInfo,
     ObjectStream,
     StorageError,
@@ -29,6 +33,8 @@ _CONNECT_TIMEOUT_SECONDS = 3
 _READ_TIMEOUT_SECONDS = 8  # without a byte
 _ATTEMPT_COUNT = 3
 _CONNECTION_COUNT = 32
+_UNKNOWN_SIZE = -1
+_DIRECTORY_MARKER_SUFFIX = "_$folder$"  # of an empty object that Hadoop writes for a directory
 _CREDENTIAL_CODES = {
     *("ExpiredToken", "ExpiredTokenException", "InvalidAccessKeyId", "InvalidToken"),
     *("InvalidTokenId", "RequestTimeTooSkewed", "SignatureDoesNotMatch", "TokenRefreshRequired"),
@@ -65,19 +71,38 @@ class S3Backend:
                 if page.get("IsTruncated") is not False and not page.get("NextContinuationToken"):
                     raise _create_response_error(uri, "is not a page of a listing")
                 for item in page.get("Contents", ()):
-                    if item["Key"].startswith(prefix) and not item["Key"].endswith("/"):
-                        yield ObjectInfo(
-                            f"{S3_PREFIX}{bucket}/{item['Key']}", item["Size"], item["ETag"]
-                        )
+                    if item["Key"].startswith(prefix):
+                        path = item["Key"].removesuffix(_DIRECTORY_MARKER_SUFFIX)
+                        path += "/" * (path != item["Key"])
+                        yield ObjectInfo(f"{S3_PREFIX}{bucket}/{path}", item["Size"], item["ETag"])
 
-    def get_info(self, uri: str) -> ObjectInfo:
+    def open_tree(self, uri: str) -> ListDirectory:
+        """One listing of the prefix serves all of its directories."""
+        directories = defaultdict[str, Directory](Directory)
+        for info in self.list_objects(uri, ""):
+            parent, _, name = info.uri.rpartition("/")
+            directory = directories[parent]
+            if name:
+                directory.files[name] = info
+            while parent != uri:
+                parent, _, name = parent.rpartition("/")
+                if name in directories[parent].subdirectories:
+                    break
+                directories[parent].subdirectories.add(name)
+        return directories.__getitem__
+
+    def get_info(self, uri: str, version_id: str = "") -> ObjectInfo:
         bucket, key = _split_uri(uri)
+        options = {"VersionId": version_id} if version_id else {}
         with self._use_client(uri) as client:
-            return _describe_response(uri, client.head_object(Bucket=bucket, Key=key))
+            info = _describe_response(uri, client.head_object(Bucket=bucket, Key=key, **options))
+        if info.size == _UNKNOWN_SIZE:
+            raise _create_response_error(uri, "has no Content-Length")
+        return info
 
     @contextmanager
     def open_object(
-        self, uri: str, etag: str, version_id: str, byte_range: tuple[int, int] | None
+        self, uri: str, etag: str, version_id: str, byte_range: ByteRange | None, size: int | None
     ) -> Iterator[ObjectStream]:
         bucket, key = _split_uri(uri)
         options = {
@@ -92,6 +117,12 @@ class S3Backend:
                 info = _describe_response(uri, response)
                 if etag and info.etag != etag:  # a server may ignore the condition
                     raise create_changed_error(uri)
+                if info.size == _UNKNOWN_SIZE or size not in (None, info.size):
+                    # A proxy may have streamed the body, or have measured a truncated one.
+                    stated = self.get_info(uri, version_id)
+                    if stated.etag != info.etag:
+                        raise _create_response_error(uri, "has an outdated ETag")
+                    info = info._replace(size=stated.size)
                 yield ObjectStream(info, body.iter_chunks(CHUNK_BYTES))
 
     @contextmanager
@@ -138,7 +169,7 @@ def _describe_response(uri: str, response: dict[str, Any]) -> ObjectInfo:
     version_id = response.get("VersionId", "null")
     return ObjectInfo(
         uri,
-        int(size) if size.isdecimal() else response.get("ContentLength", -1),
+        int(size) if size.isdecimal() else response.get("ContentLength", _UNKNOWN_SIZE),
         response["ETag"],
         "" if version_id == "null" else version_id,
     )
@@ -169,7 +200,8 @@ def _convert_error(uri: str, error: Exception) -> StorageError:
         return create_changed_error(uri)
     if code in _THROTTLING_CODES or status == 429:
         return StorageError("throttled", f"The store is throttling requests for {uri} ({detail}).")
-    if code in _CREDENTIAL_CODES:
+    # The response to a HEAD request has no body, so an expired token gives only the status 400.
+    if code in _CREDENTIAL_CODES or (status == 400 and error.operation_name == "HeadObject"):
         message = f"The store rejects the credentials for {uri} ({detail}). {_CREDENTIAL_REMEDY}"
         return StorageError("credentials", message)
     if status in (401, 403):

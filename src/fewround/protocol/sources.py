@@ -68,11 +68,13 @@ class Source(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False)
     uri: str  # canonical
     path_start: int  # the index in `uri` at which the block's path begins
     size: int
-    etag: str = ""  # of a plain file. A table never overwrites a file
+    etag: str = ""  # of a plain file. A table never overwrites a live file
     schema_key: str = ""  # of its `TableSchema`; empty for a plain file
     partitions: tuple[tuple[str, str | None], ...] = ()  # from a table's metadata
     deletions: tuple[Deletion, ...] = ()
     stored_row_count: int | None = None  # with the deleted rows, if the metadata states it
+    # Iceberg's sequence number, or in format 1 the id of the snapshot that has added the file.
+    sequence: int = 0
 
     @property
     def path(self) -> str:
@@ -91,6 +93,7 @@ class TableVersion(Struct, frozen=True, array_like=True):
     version: int  # Delta's version or Iceberg's snapshot id; 0 for a table without a snapshot
     sequence: int = 0  # Iceberg's sequence number
     checksum: int | None = None  # of Delta's log file, or the time of Iceberg's snapshot
+    schema_id: int | None = None  # of the Iceberg schema with which the snapshot is read
 
 
 class SharedLocation(Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -47,6 +47,10 @@ class CopyBudget:
                 self._byte_count -= self._sizes.pop(path, 0)
                 _remove_file(path)
 
+    def has_copy(self, file: BlockFile) -> bool:
+        assert file.remote
+        return file.remote.copy_path in self._sizes
+
     def remove_unreferenced_files(self, directory: Path) -> None:
         for path in directory.glob("*"):
             if str(path) not in self._reference_counts:

@@ -128,8 +128,7 @@ class DeltaTableReader:
     def _copy_files(self, objects: Mapping[str, ObjectInfo]) -> None:
         def copy_file(name: str) -> None:
             path, info = self._directory / LOG_DIRECTORY / name, objects[name]
-            with self._storage.open_object(info.uri, info.etag) as stream:
-                content = b"".join(stream.chunks)
+            content = self._storage.read_listed_object(info)
             self._copies[name] = info, xxhash.xxh3_128_digest(content)
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             path.write_bytes(content)
@@ -179,18 +178,25 @@ class DeltaTableReader:
         if committed.checksum is not None:
             is_known = table.has_revision((committed.version, committed.checksum))
             if is_known is None and (info := objects.get(f"{committed.version:020}.json")):
-                checksum = xxhash.xxh32_intdigest(self._storage.read_bytes(info.uri))
+                checksum = xxhash.xxh32_intdigest(self._storage.read_listed_object(info))
                 is_known = checksum == committed.checksum
             if is_known is False:
                 return f"The log has another version {committed.version} than the committed one"
         return ""
 
 
+def create_empty_log_error(uri: str) -> StorageError:
+    message = f"The Delta log of {uri} has no version yet. Let the table's first write finish."
+    return StorageError("missing", message)
+
+
 def _select_log_files(
     uri: str, objects: Mapping[str, ObjectInfo], version: int | str | None
 ) -> list[str]:
     """Return the last complete checkpoint up to `version`, and the versions from there on."""
-    if isinstance(version, str):
+    if isinstance(version, str) and version.isdecimal():  # with leading zeros
+        version = int(version)
+    elif isinstance(version, str):
         message = f"{uri} is a Delta table, which has no tag or branch {version!r}. Pass a number."
         raise StorageError("unsupported", message)
     matches = [match for match in map(_LOG_NAME.fullmatch, objects) if match]
@@ -202,7 +208,7 @@ def _select_log_files(
     complete = {key[0]: parts for key, parts in checkpoints.items() if len(parts) == key[1]}
     committed = {int(match["version"]) for match in matches if match[0][20:] == ".json"}
     if not (committed or complete):
-        raise StorageError("missing", f"The Delta log of {uri} has no version yet.")
+        raise create_empty_log_error(uri)
     latest = max(*committed, *complete, -1)
     if (version := latest if version is None else version) > latest:
         raise StorageError("missing", f"{uri} has no version {version}. Its latest is {latest}.")

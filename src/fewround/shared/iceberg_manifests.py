@@ -1,7 +1,8 @@
 """The live files of an Iceberg snapshot, each with the deletes that apply to it."""
 
+import sys
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -25,6 +26,7 @@ from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
 from fewround.protocol.sources import Deletion
 from fewround.shared.iceberg_io import LoadedFile
+from fewround.shared.loading import read_position_deletes
 
 _FORMAT_VERSION = 3  # its entries have the fields of the earlier versions too
 _FIELD_INDICES = {field.name: n for n, field in enumerate(DATA_FILE_TYPE[_FORMAT_VERSION].fields)}
@@ -45,8 +47,9 @@ class LiveEntry:
     size: int
     row_count: int
     sequence: int  # the data sequence number
+    snapshot_id: int  # of the snapshot that has added the file
     partition: tuple[int, tuple[Any, ...]]  # the id of the partition spec, and its values
-    path_bounds: tuple[bytes | None, bytes | None]  # of the data files that a delete file names
+    referenced_path: str | None  # the only data file of a delete file, if the entry states one
     vector_range: tuple[int | None, int | None]  # the offset and the size in a Puffin file
 
 
@@ -56,11 +59,13 @@ class ManifestReader:
     def __init__(self, storage: Storage) -> None:
         self._storage = storage
         self._entries: dict[tuple[object, ...], list[LiveEntry]] = {}
+        self._deleted_paths: dict[LiveEntry, list[str]] = {}  # by position delete file
 
     def list_entries(self, table_id: str, snapshot: Snapshot) -> list[LiveEntry]:
         manifest_list = snapshot.manifest_list
         with _check_avro_file(manifest_list):
-            manifests = list(read_manifest_list(self._load_avro_file(manifest_list)))
+            size = self._storage.get_info(manifest_list).size
+            manifests = list(read_manifest_list(self._load_avro_file(manifest_list, size)))
         keys = [
             (table_id, x.manifest_path, x.manifest_length, x.sequence_number) for x in manifests
         ]
@@ -69,14 +74,69 @@ class ManifestReader:
             self._entries |= zip(new, executor.map(self._read_manifest, new.values()), strict=True)
         self._entries = {key: self._entries[key] for key in keys}
         entries = list(chain.from_iterable(self._entries[key] for key in keys))
-        with _check_avro_file(manifest_list):
-            if len(entries) < _count_stated_files(snapshot):  # it ends after a whole Avro block
-                raise ValueError
+        if len(entries) < (stated_count := _count_stated_files(snapshot)):
+            raise StorageError(
+                "invalid",
+                f"{manifest_list} has {len(entries):,} files, but the snapshot's total-data-files "
+                f"and total-delete-files count {stated_count:,}. Restore the manifest list if it "
+                "is truncated, and otherwise write the rows to a new table.",
+            )
         return entries
 
-    def _load_avro_file(self, uri: str) -> LoadedFile:
+    def match_deletes(
+        self, entries: Iterable[LiveEntry]
+    ) -> Iterator[tuple[LiveEntry, tuple[Deletion, ...]]]:
+        """Yield each data file with its deletes, by the specification's rules of scan planning."""
+        data_files, delete_files = _partition_entries(entries)
+        deletes = self._index_deletes(delete_files, data_files)
+        for entry in data_files:
+            found = [x for x in deletes.get(entry.path, ()) if entry.sequence <= x.sequence]
+            vectors = [item for item in found if item.file_format == "PUFFIN"]
+            if len(vectors) > 1:
+                message = f"The table has two deletion vectors for {entry.path}."
+                raise StorageError("invalid", message)
+            items = sorted(vectors or found, key=lambda x: x.path)  # a vector replaces the others
+            yield entry, tuple(_describe_deletion(item, entry, self._storage) for item in items)
+
+    def _index_deletes(
+        self, delete_files: Sequence[LiveEntry], data_files: Sequence[LiveEntry]
+    ) -> Mapping[str, list[LiveEntry]]:
+        """Return the delete files by data file. One whose entry names no live file is read."""
+        partitions = {entry.path: repr(entry.partition) for entry in data_files}
+        first_sequences: dict[str, int] = {}  # by partition
+        for entry in sorted(data_files, key=lambda item: item.sequence) if delete_files else ():
+            first_sequences.setdefault(partitions[entry.path], entry.sequence)
+        deletes, unnamed = defaultdict[str, list[LiveEntry]](list), list[LiveEntry]()
+        for entry in delete_files:
+            if entry.referenced_path in partitions:
+                deletes[entry.referenced_path].append(entry)
+            elif entry.file_format == "PUFFIN" and entry.referenced_path:
+                continue  # its data file has been removed
+            elif entry.sequence >= first_sequences.get(repr(entry.partition), 2**63):
+                unnamed.append(entry)
+        new = [entry for entry in unnamed if entry not in self._deleted_paths]
+        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+            self._deleted_paths |= zip(new, executor.map(self._read_paths, new), strict=True)
+        self._deleted_paths = {entry: self._deleted_paths[entry] for entry in unnamed}
+        for entry, paths in self._deleted_paths.items():
+            partition = repr(entry.partition)
+            for path in paths:
+                if partitions.get(path) == partition:
+                    deletes[path].append(entry)
+        return deletes
+
+    def _read_paths(self, entry: LiveEntry) -> list[str]:
+        """Return the data files in which the delete file `entry` has positions."""
+        _check_delete_file(entry)
+        try:
+            table = read_position_deletes(self._storage, entry.path, entry.row_count)
+        except ValueError as error:
+            raise StorageError("invalid", f"{error}. Restore it.") from None
+        return [sys.intern(x) for x in table["file_path"].unique().to_pylist()]
+
+    def _load_avro_file(self, uri: str, size: int) -> LoadedFile:
         """pyiceberg would read a truncated file as a shorter one."""
-        file = LoadedFile(uri, self._storage.read_bytes(uri))
+        file = LoadedFile(uri, self._storage.read_bytes(uri, size=size))
         with AvroFile[Any](file) as reader:
             if file.content[-_SYNC_MARKER_BYTES:] != reader.header.sync:
                 raise ValueError
@@ -87,11 +147,14 @@ class ManifestReader:
         if manifest.key_metadata:
             raise create_feature_error("encryption", "Write its rows to a table without it.")
         with _check_avro_file(uri):
-            file, schema = self._load_avro_file(uri), MANIFEST_ENTRY_SCHEMAS[_FORMAT_VERSION]
+            file = self._load_avro_file(uri, manifest.manifest_length)
+            schema = MANIFEST_ENTRY_SCHEMAS[_FORMAT_VERSION]
             with AvroFile[ManifestEntry](file, schema, {-1: ManifestEntry, 2: DataFile}) as reader:
                 live = [entry for entry in reader if entry.status != ManifestEntryStatus.DELETED]
             counts = manifest.added_files_count, manifest.existing_files_count
             if None not in counts and len(live) != sum(filter(None, counts)):
+                raise ValueError
+            if None in counts and len(file) < manifest.manifest_length:
                 raise ValueError
             return [_convert_entry(entry, manifest) for entry in live]
 
@@ -102,10 +165,8 @@ def _count_stated_files(snapshot: Snapshot) -> int:
     return sum(int(totals.get(name, 0)) for name in ("total-data-files", "total-delete-files"))
 
 
-def match_deletes(
-    entries: Iterable[LiveEntry], storage: Storage
-) -> Iterator[tuple[LiveEntry, tuple[Deletion, ...]]]:
-    """Yield each data file with its deletes, by the rules of the specification's scan planning."""
+def _partition_entries(entries: Iterable[LiveEntry]) -> tuple[list[LiveEntry], list[LiveEntry]]:
+    """Return the data files and the files of position deletes. Refuse any other that applies."""
     by_content = defaultdict[int, list[LiveEntry]](list)
     for entry in entries:
         by_content[entry.content].append(entry)
@@ -115,31 +176,13 @@ def match_deletes(
         x.sequence > first_sequence for x in by_content.pop(DataFileContent.EQUALITY_DELETES, ())
     ):
         raise create_feature_error("equality deletes", _REWRITE_REMEDY)
-    deletes = defaultdict[object, list[LiveEntry]](list)  # by their one data file, or partition
-    for entry in by_content.pop(DataFileContent.POSITION_DELETES, ()):
-        lower, upper = entry.path_bounds
-        deletes[lower if lower and lower == upper else repr(entry.partition)].append(entry)
+    delete_files = by_content.pop(DataFileContent.POSITION_DELETES, [])
     for content in by_content:
         raise create_feature_error(f"files of the content type {content}", _REWRITE_REMEDY)
     for entry in data_files:
         if entry.file_format != "PARQUET":
             raise create_feature_error(f"{entry.file_format} data files", _REWRITE_REMEDY)
-        path = entry.path.encode()
-        found = (
-            [
-                item
-                for item in (*deletes.get(path, ()), *deletes.get(repr(entry.partition), ()))
-                if entry.sequence <= item.sequence
-                if (item.path_bounds[0] or path) <= path <= (item.path_bounds[1] or path)
-            ]
-            if deletes
-            else []
-        )
-        vectors = [item for item in found if item.file_format == "PUFFIN"]
-        if len(vectors) > 1:
-            raise StorageError("invalid", f"The table has two deletion vectors for {entry.path}.")
-        items = sorted(vectors or found, key=lambda item: item.path)  # a vector replaces the others
-        yield entry, tuple(_describe_deletion(item, entry, storage) for item in items)
+    return data_files, delete_files
 
 
 def create_feature_error(feature: str, remedy: str) -> StorageError:
@@ -147,14 +190,20 @@ def create_feature_error(feature: str, remedy: str) -> StorageError:
     return StorageError("unsupported", message)
 
 
+def _check_delete_file(entry: LiveEntry) -> None:
+    if entry.file_format not in ("PARQUET", "PUFFIN"):
+        raise create_feature_error(f"{entry.file_format} delete files", _REWRITE_REMEDY)
+    if entry.file_format == "PUFFIN" and None in (entry.referenced_path, *entry.vector_range):
+        message = f"The entry of {entry.path} lacks its data file or its offset."
+        raise StorageError("invalid", message)
+
+
 def _describe_deletion(entry: LiveEntry, data_file: LiveEntry, storage: Storage) -> Deletion:
     uri, (offset, size) = storage.check_uri(entry.path), entry.vector_range
+    _check_delete_file(entry)
     if entry.file_format == "PARQUET":
         return Deletion("positions", uri, row_count=entry.row_count, content=data_file.path)
-    if entry.file_format != "PUFFIN":
-        raise create_feature_error(f"{entry.file_format} delete files", _REWRITE_REMEDY)
-    if offset is None or size is None or len(set(entry.path_bounds) - {None}) != 1:
-        raise StorageError("invalid", f"The entry of {uri} lacks its data file or its offset.")
+    assert offset is not None and size is not None
     return Deletion("vector", uri, offset, size - _VECTOR_FRAME_BYTES, entry.row_count)
 
 
@@ -170,8 +219,9 @@ def _convert_entry(entry: ManifestEntry, manifest: ManifestFile) -> LiveEntry:
         file[_FIELD_INDICES[name]]
         for name in ("referenced_data_file", "content_offset", "content_size_in_bytes")
     )
-    bounds = [(x or {}).get(_PATH_FIELD_ID) for x in (file.lower_bounds, file.upper_bounds)]
-    lower, upper = [referenced.encode()] * 2 if referenced else bounds
+    lower, upper = ((x or {}).get(_PATH_FIELD_ID) for x in (file.lower_bounds, file.upper_bounds))
+    if not referenced and lower and lower == upper:  # as Spark names the file in format 2
+        referenced = lower.decode(errors="replace")
     return LiveEntry(
         file.file_path,
         int(file.content or 0),
@@ -179,8 +229,9 @@ def _convert_entry(entry: ManifestEntry, manifest: ManifestFile) -> LiveEntry:
         file.file_size_in_bytes,
         file.record_count,
         sequence,
+        entry.snapshot_id or manifest.added_snapshot_id or 0,
         (manifest.partition_spec_id, tuple(file.partition[n] for n in range(len(file.partition)))),
-        (lower, upper),
+        referenced or None,
         (offset, size),
     )
 
@@ -191,6 +242,9 @@ def _check_avro_file(uri: str) -> Iterator[None]:
         yield
     except (StorageError, MemoryError):
         raise
+    except ImportError:
+        message = f"{uri} has the Avro codec snappy. Run `pip install 'pyiceberg[snappy]'`."
+        raise StorageError("unsupported", message) from None
     except Exception:  # pyiceberg's decoder and its codecs raise many types
         message = f"{uri} is truncated, or is not a valid Iceberg manifest. Restore it."
         raise StorageError("invalid", message) from None

@@ -1,6 +1,6 @@
 """The listing of an Iceberg table's snapshot. Only a worker that lists one imports pyiceberg."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any
 
@@ -19,9 +19,10 @@ from fewround.errors import abbreviate_names
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
 from fewround.protocol.shares import Listing, ListingQuery, pack_sources
-from fewround.protocol.sources import Source, TableColumn, TableSchema, TableVersion
+from fewround.protocol.sources import Source, TableColumn, TableSchema
+from fewround.shared.iceberg_history import describe_version, find_rollback, get_table_id
 from fewround.shared.iceberg_io import MetadataLoader
-from fewround.shared.iceberg_manifests import ManifestReader, match_deletes
+from fewround.shared.iceberg_manifests import ManifestReader
 from fewround.uris import normalize_uri
 
 
@@ -42,16 +43,14 @@ class IcebergTableReader:
                 self._list_sources(metadata, snapshot, iceberg_schema, schema) if snapshot else []
             )
             self._files = inputs, pack_sources(sources)
-        table = TableVersion(schema.table_id, 0)
-        if snapshot:
-            table = TableVersion(schema.table_id, snapshot.snapshot_id, *_get_order(snapshot))
+        table = describe_version(metadata, snapshot, iceberg_schema.schema_id)
         return Listing(
             format="iceberg",
             digest=self._files[1][0],
             sources=self._files[1][1],
             schema=schema,
             table=table,
-            rollback_cause=_find_rollback(metadata, snapshot, query.committed),
+            rollback_cause=find_rollback(metadata, table, query.committed, self._loader),
         )
 
     def _load_metadata(self, query: ListingQuery) -> TableMetadata:
@@ -83,7 +82,7 @@ class IcebergTableReader:
         with suppress(ValueError):
             root = f"{normalize_uri(metadata.location)}/"
         partitions: dict[object, tuple[tuple[str, str | None], ...]] = {}
-        for entry, deletions in match_deletes(entries, self._storage):
+        for entry, deletions in self._manifests.match_deletes(entries):
             uri, (spec_id, values) = self._storage.check_uri(entry.path), entry.partition
             if entry.partition not in partitions:
                 partitions[entry.partition] = _format_partitions(identities[spec_id], values)
@@ -98,6 +97,7 @@ class IcebergTableReader:
                 partitions=partitions[entry.partition],
                 deletions=deletions,
                 stored_row_count=entry.row_count,
+                sequence=entry.sequence or entry.snapshot_id,
             )
         return list(sources.values())
 
@@ -141,7 +141,7 @@ def _convert_schema(metadata: TableMetadata, schema: Schema) -> TableSchema:
                 TABLE_INSTANTS if has_instants else "",  # an imported file may store no zone
             )
         )
-    return TableSchema(str(metadata.table_uuid), "iceberg", tuple(columns))
+    return TableSchema(get_table_id(metadata), "iceberg", tuple(columns))
 
 
 def _get_arrow_type(field: NestedField) -> pa.DataType:
@@ -165,31 +165,3 @@ def _format_value(field: NestedField, value: object) -> str | None:
     if pa.types.is_temporal(arrow_type):
         value = pa.scalar(value, arrow_type).as_py()
     return format_value(value)
-
-
-def _get_order(snapshot: Snapshot) -> tuple[int, int]:
-    return snapshot.sequence_number or 0, snapshot.timestamp_ms
-
-
-def _find_rollback(
-    metadata: TableMetadata, snapshot: Snapshot | None, committed: TableVersion | None
-) -> str:
-    if not (committed and committed.version) or committed.table_id != str(metadata.table_uuid):
-        return ""  # the leader compares the ids
-    snapshots = {item.snapshot_id: item for item in metadata.snapshots}
-    ancestors = list(_iterate_ancestors(snapshots, snapshot))
-    if any(committed.version in (item.snapshot_id, item.parent_snapshot_id) for item in ancestors):
-        return ""
-    # An expiry has cut the ancestry. All that remains of it must follow the committed snapshot.
-    if ancestors and _get_order(ancestors[-1]) > (committed.sequence, committed.checksum or 0):
-        return ""
-    version = f"Snapshot {snapshot.snapshot_id}" if snapshot else "The empty table"
-    return f"{version} does not descend from the committed snapshot {committed.version}"
-
-
-def _iterate_ancestors(
-    snapshots: dict[int, Snapshot], snapshot: Snapshot | None
-) -> Iterable[Snapshot]:
-    while snapshot:
-        yield snapshot
-        snapshot = snapshots.pop(snapshot.parent_snapshot_id or -1, None)

@@ -8,12 +8,11 @@ from typing import TYPE_CHECKING
 
 import xxhash
 
-from fewround.blocks.scanning.directories import find_table_format
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
 from fewround.protocol.shares import Listing, ListingQuery
 from fewround.shared.delta_tables import DeltaTableReader
-from fewround.shared.plain_files import list_plain_files
+from fewround.shared.plain_files import create_plain_listing, find_plain_files
 
 if TYPE_CHECKING:
     from fewround.shared.iceberg_tables import IcebergTableReader
@@ -21,7 +20,6 @@ if TYPE_CHECKING:
 _METADATA_SUFFIXES = (".metadata.json", ".metadata.json.gz")
 _VERSION_HINT_PATH = "metadata/version-hint.text"
 _LOG_COPY_NAME = "table"
-_PARENT_MARKERS = ("_delta_log", ".hoodie", "_spark_metadata", "metadata")
 
 
 class Lister:
@@ -45,12 +43,10 @@ class Lister:
             if metadata_uri := self._find_hinted_metadata(uri):
                 hinted = ListingQuery(metadata_uri, "", query.version, query.committed)
                 return self._get_iceberg_reader(dataset).list_files(hinted)
-            objects = list(self._storage.list_objects(uri))
-            digest = xxhash.xxh3_128_digest(repr((uri, objects)).encode())
+            found = find_plain_files(self._storage, uri)
+            digest = xxhash.xxh3_128_digest(repr(found).encode())
             if dataset not in self._plain_listings or self._plain_listings[dataset][0] != digest:
-                listing = list_plain_files(uri, objects)
-                self._check_parents(uri)
-                self._plain_listings[dataset] = digest, listing
+                self._plain_listings[dataset] = digest, create_plain_listing(self._storage, found)
             return self._plain_listings[dataset][1]
 
     def remove_metadata(self, dataset: str) -> None:
@@ -82,13 +78,12 @@ class Lister:
 
     def _find_hinted_metadata(self, uri: str) -> str | None:
         """Return the current metadata file of an Iceberg table that has no catalog."""
-        names = [
-            info.uri.removeprefix(f"{uri}/")
-            for info in self._storage.list_objects(f"{uri}/metadata")
-        ]
+        objects = self._storage.list_objects(f"{uri}/metadata")
+        names = {info.uri.removeprefix(f"{uri}/"): info for info in objects}
         if _VERSION_HINT_PATH not in names:
             return None
-        hint = self._storage.read_bytes(f"{uri}/{_VERSION_HINT_PATH}").decode(errors="replace")
+        info = names[_VERSION_HINT_PATH]
+        hint = self._storage.read_bytes(info.uri, size=info.size).decode(errors="replace")
         hint = hint.strip()
 
         def find_file(stem: str) -> str | None:
@@ -104,21 +99,3 @@ class Lister:
         if found := find_file(hint):
             return found
         raise StorageError("missing", f"{uri}/{_VERSION_HINT_PATH} names no metadata file.")
-
-    def _check_parents(self, uri: str) -> None:
-        """Refuse a directory inside a table, as far as the allowed locations show it."""
-        parent = uri
-        while (parent := parent.rpartition("/")[0]).count("/") >= 2:
-            for marker in _PARENT_MARKERS:
-                try:
-                    first = next(self._storage.list_objects(f"{parent}/{marker}"), None)
-                except StorageError as error:
-                    if error.cause in ("forbidden", "denied", "invalid"):
-                        continue
-                    raise
-                if first and (found := find_table_format(first.uri[len(parent) + 1 :].split("/"))):
-                    raise StorageError(
-                        "unsupported",
-                        f"{uri} is part of {found[0]} table in {parent}, whose files include "
-                        "deleted or uncommitted rows. Make the whole table the dataset's location.",
-                    )

@@ -47,22 +47,26 @@ class PositionDeletes:
     def read_positions(self, deletion: Deletion) -> NDArray[Any]:
         with self._locks.setdefault(deletion.uri, threading.Lock()):
             if deletion.uri not in self._tables:
-                self._tables[deletion.uri] = self._read_file(deletion)
+                self._tables[deletion.uri] = read_position_deletes(
+                    self._storage, deletion.uri, deletion.row_count
+                )
         table = self._tables[deletion.uri]
         rows = table.filter(pc.equal(table["file_path"], deletion.content))
         return np.asarray(rows["pos"], np.int64)
 
-    def _read_file(self, deletion: Deletion) -> pa.Table:
-        content = pa.BufferReader(self._storage.read_bytes(deletion.uri))
-        try:
-            file = pq.ParquetFile(content, read_dictionary=["file_path"])
-            table = file.read(_POSITION_COLUMNS, use_threads=False)
-            is_valid = table.column_names == _POSITION_COLUMNS and len(table) == deletion.row_count
-        except (OSError, KeyError, pa.ArrowException):
-            is_valid = False
-        if not is_valid or any(column.null_count for column in table.columns):
-            raise ValueError(f"{deletion.uri} is not the position delete file that the table lists")
-        return table
+
+def read_position_deletes(storage: Storage, uri: str, row_count: int | None) -> pa.Table:
+    """Raise `ValueError` unless the file has `row_count` paths and positions."""
+    content = pa.BufferReader(storage.read_bytes(uri))
+    try:
+        file = pq.ParquetFile(content, read_dictionary=["file_path"])
+        table = file.read(_POSITION_COLUMNS, use_threads=False)
+        is_valid = table.column_names == _POSITION_COLUMNS and len(table) == row_count
+    except (OSError, KeyError, pa.ArrowException):
+        is_valid = False
+    if not is_valid or any(column.null_count for column in table.columns):
+        raise ValueError(f"{uri} is not the position delete file that the table lists")
+    return table
 
 
 class SourceLoader:
@@ -151,7 +155,7 @@ class SourceLoader:
     ) -> tuple[RemoteObject, bytes]:
         """Return the object and its hash. One request reads it, so it has one version."""
         etag, digest = "" if item.block_id else source.etag, xxhash.xxh3_128()
-        with self._storage.open_object(uri, etag, version_id) as (info, chunks):
+        with self._storage.open_object(uri, etag, version_id, size=source.size) as (info, chunks):
             if info.size != source.size:
                 if item.block_id or source.etag:
                     raise create_changed_error(uri)
@@ -208,8 +212,10 @@ class SourceLoader:
             raise ValueError(
                 f"it has {file.stop:,} rows, but its table lists {source.stored_row_count:,}"
             )
-        with open_regular_file(remote.copy_path) as descriptor:
-            field_ids = read_field_ids(VerifiedFile(descriptor, file.size, file.checksums))
+        field_ids = {}
+        if any(column.field_id is not None for column in schema.columns):
+            with open_regular_file(remote.copy_path) as descriptor:
+                field_ids = read_field_ids(VerifiedFile(descriptor, file.size, file.checksums))
         file = select_columns(file, schema, field_ids, partitions)
         positions = list(map(partial(self._read_deletion, file.stop), source.deletions))
         return delete_rows(file, np.concatenate(positions)) if positions else file

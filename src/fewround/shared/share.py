@@ -31,6 +31,7 @@ _SAVE_SECONDS = 30.0  # between the saves of a long series of loads
 _STALL_SECONDS = 45.0  # beyond the timeouts of a request, so it indicates a hung mount
 _RECORD_KEY = f"share {__version__} {RECORD_FORMAT}"
 _GENERAL_CAUSES = ("credentials", "throttled", "unavailable")  # they affect other objects too
+_UNREACHABLE_CAUSES = ("credentials", "unavailable")  # another worker may not have them
 
 logger = structlog.get_logger()
 
@@ -46,6 +47,7 @@ class _Entry:
     item: ShareItem
     file: BlockFile | None = None
     failure: Failure | None = None
+    has_failed_read: bool = False  # a job could not read `file`, so it is being loaded again
 
     def get_state(self) -> ItemState:
         if self.file and self.file.remote:
@@ -151,6 +153,7 @@ class Share:
                 if entry.file == file:
                     failure = Failure("invalid", f"{entry.source.uri}: {problem}")
                     self._set_file(key, None, failure if problem else None)
+                    entry.has_failed_read = not problem
             self._start_threads()
 
     def _add_entry(self, key: bytes, entry: _Entry, file: BlockFile | None = None) -> None:
@@ -243,6 +246,9 @@ class Share:
                     self._logged_causes.add(failure.cause)
                     logger.warning("source_not_loaded", cause=failure.cause, error=failure.message)
                 self._set_file(key, file, failure)
+                if entry.has_failed_read and failure and failure.cause in _UNREACHABLE_CAUSES:
+                    self._drop_remote_files(failure)
+                entry.has_failed_read = False
                 self._record_outcome(failure)
             elif file:  # its copy is deleted unless another block uses it
                 self._budget.add_reference(file)
@@ -261,6 +267,12 @@ class Share:
             if (is_last or failure.cause in _GENERAL_CAUSES) and time.monotonic() >= self._retry_at:
                 self._retry_at = time.monotonic() + self._retry_seconds
                 self._retry_seconds = min(2 * self._retry_seconds, _MAXIMUM_RETRY_SECONDS)
+
+    def _drop_remote_files(self, failure: Failure) -> None:
+        """Give up each block without a copy, whose read would otherwise wait for its timeouts."""
+        for key, entry in self._entries.items():
+            if entry.file and not self._budget.has_copy(entry.file):
+                self._set_file(key, None, failure)
 
     def _fail_queued_entries(self, failure: Failure) -> None:
         for key in [key for key in self._queue if not self._entries[key].failure]:

@@ -3,12 +3,15 @@
 import json
 import shutil
 import uuid
+from datetime import date
+from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
+from fewround.blocks.delta.delta_log import read_delta_log
 from fewround.protocol.schema import decode_schema
 from tests.support.blocks import DATASET, DataDirectory
 from tests.support.delta_logs import (
@@ -36,7 +39,9 @@ def test_compaction_file_is_ignored(data):
     assert (data.scan_problems(), read_live_values(data)) == ({}, [2, 3])
 
 
-@pytest.mark.parametrize("writer", ["deltalake", "spark", "trailing commitInfo"])
+@pytest.mark.parametrize(
+    "writer", ["deltalake", "spark", "numTargetFilesAdded", "numAddedFiles", "trailing commitInfo"]
+)
 def test_version_that_is_truncated_after_a_line_is_a_problem(data, writer):
     for version, months in enumerate([(1,), (2, 3)]):
         append_months(data, *months)
@@ -44,12 +49,40 @@ def test_version_that_is_truncated_after_a_line_is_a_problem(data, writer):
         if writer == "spark":  # with an empty file that the log omits
             counts = {"numFiles": str(len(months) + 1), "numOutputRows": str(len(months))}
             info["commitInfo"]["operationMetrics"] = counts
+        elif writer.startswith("num"):  # Spark's MERGE, and its UPDATE and DELETE
+            info["commitInfo"]["operationMetrics"] = {writer: str(len(months))}
         actions.insert(len(actions) if writer == "trailing commitInfo" else 0, info)
         write_actions(path, actions)
     assert (data.scan_problems(), read_live_values(data)) == ({}, [1, 2, 3])
     for line_count in (1, 2):
         write_actions(path, actions[:line_count])
         assert "truncated" in data.scan_problems()["."]
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+@pytest.mark.parametrize(
+    ("value", "new_type", "expected"),
+    [
+        (Decimal("250.50"), "decimal(9,4)", "250.5"),
+        (250, "decimal(22,2)", "250"),
+        (date(2030, 1, 1), "timestamp_ntz", "2030-01-01 00:00:00"),
+    ],
+)
+def test_widened_partition_column_keeps_its_values(data, value, new_type, expected, has_checkpoint):
+    append_rows(data, pa.table({"x": [1, 2], "band": [value, None]}), partition_by=["band"])
+    [metadata] = (x["metaData"] for x in read_actions(get_log_path(data, 0)) if "metaData" in x)
+    if has_checkpoint:
+        DeltaTable(data.directory).create_checkpoint()
+    schema = json.loads(metadata["schemaString"])
+    change = {"fromType": schema["fields"][1]["type"], "toType": new_type}
+    schema["fields"][1] |= {"type": new_type, "metadata": {"delta.typeChanges": [change]}}
+    protocol = create_protocol_action("typeWidening")
+    for key in ("readerFeatures", "writerFeatures"):
+        protocol["protocol"][key].append("timestampNtz")
+    append_actions(data, protocol, {"metaData": metadata | {"schemaString": json.dumps(schema)}})
+    assert (data.scan_problems(), read_live_values(data)) == ({}, [1, 2])
+    files = read_delta_log(data.directory).live_files.values()
+    assert {dict(file.partitions)["band"] for file in files} == {expected, None}
 
 
 def test_file_count_of_the_checksum_file_must_match(data):

@@ -28,13 +28,14 @@ _CHECKPOINT_COLUMNS = [
 ]
 _TABLE_ACTIONS = ["protocol", "metaData"]
 _ACTION_FILE_NAME = re.compile(r"\d{20}\.(json|checkpoint\.(.*\.)?(json|parquet))")
-# Those of `deltalake`, whose counts of added files may include change data files.
-_ADDED_METRICS = ("num_added_files", "num_target_files_added", "numFilesAdded", "numRestoredFile")
+# Those of `deltalake`, whose counts of added files may include change data files, and of Spark.
+_ADDED_METRICS = (
+    *("num_added_files", "num_target_files_added", "numFilesAdded", "numRestoredFile"),
+    *("numAddedFiles", "numTargetFilesAdded", "numRestoredFiles"),
+)
 _REMOVED_METRICS = (
-    "num_removed_files",
-    "num_target_files_removed",
-    "numFilesRemoved",
-    "numRemovedFile",
+    *("num_removed_files", "num_target_files_removed", "numFilesRemoved", "numRemovedFile"),
+    *("numRemovedFiles", "numTargetFilesRemoved"),
 )
 
 

@@ -36,6 +36,7 @@ from fewround.blocks.delta.delta_schema import (
     create_simple_actions,
     create_table_schema,
     get_physical_names,
+    list_widened_partitions,
     parse_partition_schema,
 )
 from fewround.blocks.partitions import Partitions, format_value, parse_partitions
@@ -222,7 +223,7 @@ def _open_table(
         try:
             table = DeltaTable(view.absolute().as_uri())
         except DeltaError as error:
-            failure = error
+            failure: Exception = error
         else:
             protocol, metadata = table.protocol(), table.metadata()
             features = {
@@ -235,8 +236,11 @@ def _open_table(
                 "configuration": metadata.configuration,
             }
             check_reader_features(features, action)
-            yield _OpenedTable(table, table.version(), msgspec.convert(action, TableMetadata))
-            return
+            opened = _OpenedTable(table, table.version(), msgspec.convert(action, TableMetadata))
+            if not (widened_names := list_widened_partitions(opened.metadata)):
+                yield opened
+                return
+            failure = ValueError(f"its widened partition column {widened_names[0]!r} is invalid")
     # One column of an unknown type makes `deltalake` refuse a table. It parses only the latest
     # schema, so a further version with a simpler one opens it.
     try:
@@ -283,6 +287,9 @@ def _read_version(
     values = actions["partition"].to_pylist() if names and actions else [{}] * len(actions)
     if metadata.mapping_mode != "none" and not has_physical_names:
         values = [{physical_names[name]: value for name, value in row.items()} for row in values]
+    for name in map(physical_names.__getitem__, list_widened_partitions(metadata)):
+        data_type = _get_partition_types(metadata)[name]
+        values = [row | {name: _parse_text(row[name], data_type)} for row in values]
     items = (item for row in values for item in row.items())
     decimals = {(name, f"{value:f}") for name, value in items if isinstance(value, Decimal)}
     columns = (
@@ -445,8 +452,12 @@ def _decode_path(uri: str) -> str:
 @lru_cache(4096)
 def _normalize_text(text: str | None, data_type: pa.DataType) -> str | None:
     """Raise `ValueError` if a directory's `text` is not of `data_type`."""
+    return format_value(_parse_text(text, data_type))
+
+
+def _parse_text(text: str | None, data_type: pa.DataType) -> object:
     if not text:
         return None
     if pa.types.is_timestamp(data_type):  # Arrow's cast requires an offset
-        return format_value(pa.scalar(datetime.fromisoformat(text), data_type).as_py())
-    return format_value(pa.scalar(text).cast(data_type).as_py())
+        return pa.scalar(datetime.fromisoformat(text), data_type).as_py()
+    return pa.scalar(text).cast(data_type).as_py()

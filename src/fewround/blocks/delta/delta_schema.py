@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from functools import lru_cache
 from typing import Any
 
@@ -102,7 +102,7 @@ def _get_mapping_value(field: dict[str, Any], key: str) -> Any:
 def create_simple_actions(protocol: dict[str, Any], metadata: dict[str, Any]) -> list[object]:
     """Return the actions of a version with the same files, and only types that `deltalake` has.
 
-    Its columns have their physical names.
+    Its columns have their physical names, and its widened partition columns are text.
     """
     table_metadata = msgspec.convert(metadata, TableMetadata)
     physical_names = get_physical_names(table_metadata)
@@ -114,7 +114,9 @@ def create_simple_actions(protocol: dict[str, Any], metadata: dict[str, Any]) ->
     fields = {
         "id": metadata["id"],
         "format": {"provider": "parquet", "options": {}},
-        "schemaString": _simplify_schema(table_metadata, physical_names),
+        "schemaString": _simplify_schema(
+            table_metadata, physical_names, list_widened_partitions(table_metadata)
+        ),
         "partitionColumns": [physical_names[name] for name in table_metadata.partition_columns],
         "configuration": {"delta.dataSkippingNumIndexedCols": "0"},
     }
@@ -124,7 +126,19 @@ def create_simple_actions(protocol: dict[str, Any], metadata: dict[str, Any]) ->
     ]
 
 
-def _simplify_schema(metadata: TableMetadata, new_names: Mapping[str, str]) -> str:
+def list_widened_partitions(metadata: TableMetadata) -> list[str]:
+    """The log keeps their values in the former type's spelling, which `deltalake` refuses."""
+    return [
+        field["name"]
+        for field in json.loads(metadata.schema_string)["fields"]
+        if field["name"] in metadata.partition_columns
+        if (field.get("metadata") or {}).get("delta.typeChanges")
+    ]
+
+
+def _simplify_schema(
+    metadata: TableMetadata, new_names: Mapping[str, str], text_names: Collection[str] = ()
+) -> str:
     """Return a schema that `deltalake` opens, with the true type of each partition column.
 
     The files give the other columns' types, so each of those is binary here.
@@ -132,7 +146,9 @@ def _simplify_schema(metadata: TableMetadata, new_names: Mapping[str, str]) -> s
     fields: list[object] = []
     for field in json.loads(metadata.schema_string)["fields"]:
         name, type_name = field["name"], "binary"
-        if name in metadata.partition_columns:
+        if name in text_names:
+            type_name = "string"
+        elif name in metadata.partition_columns:
             type_name = _get_partition_type(name, field["type"])
         name = new_names.get(name, name)
         fields.append({"name": name, "type": type_name, "nullable": True, "metadata": {}})

@@ -3,7 +3,7 @@
 import os
 import re
 import stat
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -98,7 +98,7 @@ def list_files(
             child_ancestors = _extend_ancestors(ancestors, status)
             prefix = f"{path}/" if ancestors else ""
             is_table_root = log is not None and not ancestors
-            if _HIVE_TRANSACTION_NAME.fullmatch(path.rpartition("/")[2]):
+            if is_hive_transaction(path.rpartition("/")[2]):
                 raise ValueError(_describe_table("part of a transactional Hive"))
             visible_names, skipped_names, jobs = _list_directory(full_path, prefix, is_table_root)
             for name in visible_names:  # most paths of a rescan end in this short loop
@@ -172,16 +172,37 @@ def is_temporary_name(name: str) -> bool:
     return bool(_TEMPORARY_NAME.fullmatch(name)) and not name.lower().endswith(_CHECKSUM_SUFFIXES)
 
 
-def find_table_format(names: Sequence[str]) -> tuple[str, int] | None:
-    """Return the table format that a path's `names` show, and the depth of that table's root."""
-    for depth, name in enumerate(names[:-1]):
-        if name in _TABLE_MARKERS:
-            return _TABLE_MARKERS[name], depth
-        if _HIVE_TRANSACTION_NAME.fullmatch(name):
-            return "a transactional Hive", depth
-    if names[-2:-1] == ["metadata"] and names[-1].endswith(_ICEBERG_SUFFIXES):
-        return "an Iceberg", len(names) - 2
+def find_table_format(
+    has_entry: Callable[[str], bool], list_names: Callable[[str], Iterable[str]]
+) -> str | None:
+    """Return the table format of a directory. Both functions take the name of an entry."""
+    for marker, table_format in _TABLE_MARKERS.items():
+        if has_entry(marker):
+            return table_format
+    if has_entry("metadata") and any(x.endswith(_ICEBERG_SUFFIXES) for x in list_names("metadata")):
+        return "an Iceberg"
     return None
+
+
+def is_hive_transaction(directory_name: str) -> bool:
+    return bool(_HIVE_TRANSACTION_NAME.fullmatch(directory_name))
+
+
+def classify_hidden_names(
+    names: Collection[str], is_file: Callable[[str], bool]
+) -> tuple[set[str], set[str]]:
+    """Return the `names` of a directory that a scan skips, and those of unfinished writes.
+
+    A directory such as `_batch=2` is a partition, but `_month=1` beside `month=2` was renamed to
+    hide it. `_temp_band=1` is both scanned and unfinished, unless a commit knows that column.
+    """
+    hidden = {name for name in names if name.startswith(("_", "."))}
+    unfinished = set(filter(is_temporary_name, hidden))
+    candidates = [name for name in hidden - unfinished if name.startswith("_") and "=" in name]
+    columns = {name.partition("=")[0] for name in names if "=" in name} if candidates else set()
+    partitions = [name for name in candidates if name[1:].partition("=")[0] not in columns]
+    partitions += [name for name in unfinished if list_staged_columns(f"{name}/")]
+    return hidden - {name for name in partitions if not is_file(name)}, unfinished
 
 
 def describe_read_error(error: OSError) -> str:
@@ -216,34 +237,16 @@ def _list_directory(
         names = list(map(decode_path, names))
     if not is_table_root and (table_format := _detect_table_format(directory, names.__contains__)):
         raise ValueError(_describe_table(table_format))
-    hidden = {name for name in names if name.startswith(("_", "."))}
-    if not hidden:
+    # A broken link or a read error is no file, so that it is reported.
+    hidden, unfinished = classify_hidden_names(
+        names, lambda name: join_path(Path(directory), name).is_file()
+    )
+    if not (hidden or unfinished):
         return names, hidden, None
     jobs = classify_job_files(Path(directory), names, prefix)
-    jobs.unfinished.update(filter(is_temporary_name, hidden))
-    hidden -= _find_partitions(Path(directory), hidden - jobs.unfinished, names)
-    # `_temp_band=1` stays among the unfinished names, unless a commit knows that column.
-    staged = (name for name in jobs.unfinished if list_staged_columns(f"{name}/"))
-    partitions = {name for name in staged if join_path(Path(directory), name).is_dir()}
-    skipped = (hidden | jobs.unfinished | jobs.removed) - partitions
+    skipped = hidden | jobs.unfinished | jobs.removed
+    jobs.unfinished.update(unfinished)
     return [name for name in names if name not in skipped], skipped, jobs
-
-
-def _find_partitions(directory: Path, hidden: set[str], names: list[str]) -> set[str]:
-    """Return the directories of partition columns whose names begin with "_", as `_batch=2`.
-
-    Beside `month=2`, `_month=1` is instead a partition that was renamed to hide it.
-    """
-    candidates = [name for name in hidden if name.startswith("_") and "=" in name]
-    columns = {name.partition("=")[0] for name in names if "=" in name} if candidates else set()
-    return {
-        name
-        for name in candidates
-        if name[1:].partition("=")[0] not in columns
-        and not join_path(
-            directory, name
-        ).is_file()  # a broken link or a read error must be reported
-    }
 
 
 def _check_link_target(path: str, table_formats: dict[str, str | None]) -> None:
@@ -269,11 +272,6 @@ def _describe_table(table_format: str, location: str = "") -> str:
 
 
 def _detect_table_format(directory: str, has_entry: Callable[..., bool]) -> str | None:
-    for marker, table_format in _TABLE_MARKERS.items():
-        if has_entry(marker):
-            return table_format
-    if has_entry("metadata"):
-        metadata_files = Path(directory, "metadata").glob("*")
-        if any(file.name.endswith(_ICEBERG_SUFFIXES) for file in metadata_files):
-            return "an Iceberg"
-    return None
+    return find_table_format(
+        has_entry, lambda name: (file.name for file in Path(directory, name).glob("*"))
+    )

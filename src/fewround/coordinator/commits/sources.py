@@ -1,6 +1,7 @@
 """Where a commit finds a dataset's files: on the workers' disks, or in shared storage."""
 
 import asyncio
+import re
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -19,6 +20,8 @@ from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Inventory
 from fewround.store.repository import Repository
+
+_VERSION_NUMBER = re.compile("0*[0-9]{1,19}")  # as text, it has leading zeros
 
 
 class CommitInventories(Protocol):
@@ -120,7 +123,8 @@ def select_source(
 
 
 def _check_disk_options(request: CommitRequest) -> None:
-    if request.allow_rollback or any(isinstance(x, str) for x in request.table_versions.values()):
+    versions = map(str, request.table_versions.values())
+    if request.allow_rollback or not all(map(_VERSION_NUMBER.fullmatch, versions)):
         raise ApiError(
             "invalid_request",
             "--allow-rollback, tags and branches need a dataset in shared storage. For a table on "

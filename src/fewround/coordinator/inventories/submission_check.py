@@ -50,7 +50,9 @@ class SubmissionCheck:
         if dataset.require_deliveries or dataset.latest_snapshot is None:
             return CheckResult()
         if dataset.shared and self._driver.shared:
-            return CheckResult(refusal=await self._driver.shared.check_location(name))
+            return CheckResult(
+                refusal=await self._driver.shared.check_location(name, delay_timeout)
+            )
         await self._wait_for_reconnections(set(dataset.members))
         try:
             async with asyncio.timeout(SILENT_SECONDS + delay_timeout):

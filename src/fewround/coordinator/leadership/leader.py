@@ -240,7 +240,10 @@ class Leader:
         if isinstance(message, (Contribution, Heartbeat)):  # the most frequent ones first
             if is_admitted:
                 self.driver.handle_message(MessageReceived(connection.name, message), byte_count)
-        elif isinstance(message, Registration):
+            return
+        if is_admitted:  # a worker sends no heartbeat while it sends any other message
+            self.driver.core.registry.record_message(connection.name)
+        if isinstance(message, Registration):
             if not is_admitted:
                 self._admit_worker(connection, message)
         elif isinstance(message, OwnRanges):  # it precedes the registration

@@ -16,9 +16,11 @@ from fewround.coordinator.shared.resolver import (
     check_listing,
     check_options,
     describe_failure,
+    join_reference_name,
 )
 from fewround.coordinator.shared.service import SharedDatasets
 from fewround.coordinator.shared.workers import ListedFiles
+from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import MAXIMUM_LISTED_FILE_COUNT, Obstacle
 from fewround.protocol.datasets import FileProblem, Inventory
@@ -28,6 +30,7 @@ from fewround.store.repository import Repository
 
 _MAXIMUM_FILE_COUNT = 1_000_000  # a listing is one message
 _MAXIMUM_SHARE_COUNT = 100_000  # so is a worker's share, also after it has doubled
+_MAXIMUM_SHARE_BYTES = MAXIMUM_MESSAGE_BYTES * 3 // 8  # of its sources, with their deletes
 
 
 async def scan_location(
@@ -40,6 +43,7 @@ async def scan_location(
     dataset = distributor.get_dataset()
     if obstacles := check_options(dataset, request):
         return obstacles
+    request = join_reference_name(dataset, request)
     listed = await service.list_files(
         distributor, next(iter(request.table_versions.values()), None)
     )
@@ -47,13 +51,8 @@ async def scan_location(
         return [describe_failure(listed)]
     if obstacles := check_listing(dataset, request, listed.listing):
         return obstacles
-    worker_count = max(len(service.workers.list_responsive()), 1)
-    if len(listed.keys) > (limit := min(_MAXIMUM_SHARE_COUNT * worker_count, _MAXIMUM_FILE_COUNT)):
-        message = (
-            f"The location has {len(listed.keys):,} files, and the limit is {limit:,} with "
-            f"{worker_count} workers. Compact it into fewer files."
-        )
-        return [Obstacle("unsupported_table", message)]
+    if obstacles := _check_size(listed, max(len(service.workers.list_responsive()), 1)):
+        return obstacles
     for delivery in request.deliveries:
         if delivery.reverts in dataset.snapshots and (
             parent := find_parent(dataset, delivery.reverts)
@@ -65,6 +64,21 @@ async def scan_location(
         return await _wait_for_files(service, distributor, request, listed)
     finally:
         distributor.is_committing = False
+
+
+def _check_size(listed: ListedFiles, worker_count: int) -> list[Obstacle]:
+    byte_count, byte_limit = sum(map(len, listed.keys)), _MAXIMUM_SHARE_BYTES * worker_count
+    if len(listed.keys) > (limit := min(_MAXIMUM_SHARE_COUNT * worker_count, _MAXIMUM_FILE_COUNT)):
+        excess = f"{len(listed.keys):,} files, and the limit is {limit:,}"
+    elif byte_count > byte_limit:
+        excess = (
+            f"{byte_count:,} bytes of paths of data files and their delete files, and the limit "
+            f"is {byte_limit:,}"
+        )
+    else:
+        return []
+    message = f"The location has {excess} with {worker_count} workers. Compact it into fewer files."
+    return [Obstacle("unsupported_table", message)]
 
 
 async def _wait_for_files(

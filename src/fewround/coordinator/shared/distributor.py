@@ -234,9 +234,12 @@ class Distributor:
             self._record_change()
         elif not self._retrying_workers:
             items, sources = self._needed.items, self._needed.sources
+            other_keys = items.keys() - plan.failures.keys() if plan.failures else ()
+            available_ids = {items[key].block_id for key in other_keys}  # as of a moved file
             self._failed_blocks = {
                 items[key].block_id: (sources[key].path, failure)
                 for key, failure in plan.failures.items()
+                if items[key].block_id not in available_ids
             }
         self.plan, self.sources, self._planned_setting = plan, self._needed.sources, setting
         self._planned_workers = {worker.name for worker in workers}

@@ -52,6 +52,19 @@ def check_options(dataset: DatasetRecord, request: CommitRequest) -> list[Obstac
     return []
 
 
+def join_reference_name(dataset: DatasetRecord, request: CommitRequest) -> CommitRequest:
+    """The name of an Iceberg tag or branch may have a "=", which also follows a table's name."""
+    shared = dataset.shared
+    assert shared
+    if not (shared.iceberg_table or shared.format == "iceberg" or ".metadata.json" in shared.uri):
+        return request
+    names = ("", dataset.name, shared.label, shared.table and shared.table.table_id)
+    for name, version in request.table_versions.items():
+        if name not in names:
+            return replace(request, table_versions={"": f"{name}={version}"})
+    return request
+
+
 def check_listing(
     dataset: DatasetRecord, request: CommitRequest, listing: Listing
 ) -> list[Obstacle]:

@@ -1,6 +1,7 @@
 """One leadership's datasets in shared storage."""
 
 import asyncio
+import time
 from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any
@@ -24,6 +25,7 @@ from fewround.protocol.shares import Failure, ListingQuery
 from fewround.store.repository import Repository
 
 _POLL_SECONDS = 0.02
+_RETRY_SECONDS = 2.0
 
 
 class SharedDatasets:
@@ -103,21 +105,28 @@ class SharedDatasets:
         shared = distributor.get_dataset().shared
         assert shared
         query = ListingQuery(shared.uri, shared.iceberg_table, version, shared.table)
-        known = distributor.last_listing
-        result = await self.workers.list_location(name, query, known, self.check_serving)
+        known, members = distributor.last_listing, distributor.get_dataset().members
+        result = await self.workers.list_location(name, members, query, known, self.check_serving)
         if isinstance(result, ListedFiles):
             distributor.last_listing = result
         return result
 
-    async def check_location(self, name: str) -> Reason | None:
-        """Return a refusal if the location has changes that no commit has, or cannot be listed."""
+    async def check_location(self, name: str, delay_timeout: float) -> Reason | None:
+        """Return a refusal if the location has changes that no commit has, or cannot be listed.
+
+        A listing whose failure may pass is repeated for `delay_timeout` seconds.
+        """
+        deadline = time.monotonic() + delay_timeout
         while distributor := self.get_distributor(name):
             dataset = distributor.get_dataset()
             listed = await distributor.checks.get_result(partial(self.list_files, distributor))
             if listed is NO_WORKER:  # as for local files, the check covers the workers that answer
                 return None
             if isinstance(listed, Failure):
-                return describe_unlisted_location(dataset, listed)
+                if listed.is_permanent or time.monotonic() + _RETRY_SECONDS > deadline:
+                    return describe_unlisted_location(dataset, listed)
+                await asyncio.sleep(_RETRY_SECONDS)
+                continue
             committed = await distributor.load_committed_items(dataset)
             reason = await find_changes(dataset, committed, listed)
             if not reason or distributor.get_dataset() is dataset:  # otherwise a commit has ended

@@ -87,6 +87,7 @@ class SharedWorkers:
     async def list_location(
         self,
         dataset: str,
+        members: Iterable[str],
         query: ListingQuery,
         known: ListedFiles | None,
         check_leadership: Callable[[], None],
@@ -121,7 +122,7 @@ class SharedWorkers:
                         request = ListingRequest(request_id, dataset, query, digest)
                         self.send_message(worker.name, request)
                     elif not pending:
-                        return failures[0] if failures else self._describe_absence(query)
+                        return failures[0] if failures else self._describe_absence(query, members)
                 for name in pending:
                     self.registry.await_replies({name: 0.0})
                 await asyncio.wait(
@@ -146,10 +147,10 @@ class SharedWorkers:
         ranked = Ranking(workers).rank_workers(dataset)
         return min(ranked, key=lambda worker: self.registry.is_suspect(worker.name), default=None)
 
-    def _describe_absence(self, query: ListingQuery) -> Failure:
-        """The location is forbidden only if every known worker answers, and none may read it."""
+    def _describe_absence(self, query: ListingQuery, members: Iterable[str]) -> Failure:
+        """The location is forbidden only if all known workers and `members` answer."""
         responsive = self.registry.list_workers(Liveness.READY, Liveness.LATE)
-        if not responsive or self.registry.list_known_workers().difference(responsive):
+        if not responsive or self.registry.list_known_workers().union(members) - {*responsive}:
             return NO_WORKER
         return Failure(
             "forbidden",
