@@ -99,11 +99,13 @@ def test_a_tag_never_moves_and_shadows_no_name(cluster, producer):
             client.tag_snapshot(name, tag)
     assert client.fit(name, FORMULA, snapshot="Q1 é?").nobs == MONTH_ROW_COUNT
     client.tag_snapshot(name, "n3")
-    producer.commit_delivery("n3", 3)
-    with pytest.raises(ClientError, match="both a tag and a delivery"):
-        client.list_files(name, "n3")
+    delivery = producer.write_delivery("n3", 3)
+    with pytest.raises(ClientError, match="is a tag"):
+        client.commit_dataset(name, delivery=delivery)
+    assert len(producer.list_block_ids("n3")) == 2
     for tag in ("n3", "Q1 é?"):
         cluster.run_command("dataset", "tag", name, tag, "--delete")
+    client.commit_dataset(name, delivery=delivery)
     assert len(producer.list_block_ids("n3")) == 3
     with pytest.raises(ClientError, match="has no tag"):
         client.delete_tag(name, "n3")
