@@ -21,12 +21,33 @@ def index_documents(history):
     return documents
 
 
-def explain_wrong_verdict(result, descriptions, document):
+def has_defect(descriptions):
+    return any(oracle.list_defective_paths(descriptions, x) for x in ("no_claims", "thousands"))
+
+
+def has_inherited_hold(history, result):
+    """Return whether each of its holds is on a defective delivery that was not accepted before."""
+    accepted = [
+        (item["model"], item["position"])
+        for _, body in history.list_responses("accept_job")
+        for item in body["results"]
+        if item["position"] < result["position"]
+    ]
+    open_ids = {
+        holder["job_id"]
+        for _, holder in list_run_results(history)
+        if holder["hold"]
+        and has_defect(history.get_descriptions(holder["snapshot"]))
+        and not any(name == holder["model"] and at >= holder["position"] for name, at in accepted)
+    }
+    job_ids = {item["job_id"] for item in result["held_deliveries"]}
+    return bool(job_ids) and job_ids <= open_ids
+
+
+def explain_wrong_verdict(result, descriptions, document, is_inherited):
     """Return why `result` must have another status, or None."""
     days, status, message = oracle.list_days(descriptions), result["status"], result["message"]
-    is_defective = any(
-        oracle.list_defective_paths(descriptions, defect) for defect in ("no_claims", "thousands")
-    )
+    is_defective = has_defect(descriptions)
     if status == "published":
         return "its delivery is defective" if is_defective else None
     if status == "held":
@@ -34,7 +55,9 @@ def explain_wrong_verdict(result, descriptions, document):
         broken = {limit["name"] for limit in limits if limit["status"] == "broken"}
         if not is_defective and "delivery_ratio" in broken:
             return "its delivery is correct"
-        return None if is_defective or broken else "it breaks no limit, and has no defective block"
+        if is_defective or broken or is_inherited:
+            return None
+        return "it breaks no limit, and has neither a defective block nor the hold of one"
     lacks_claims = (
         oracle.find_periods(days).pending_claim_count > oracle.MAXIMUM_PENDING_CLAIM_COUNT
     )
@@ -63,7 +86,8 @@ def check_run_results(history):
             is_pooled = drift - ORACLE_PRECISION <= drift_bound <= 0.01
             if not is_pooled or document["manifest"]["snapshot"] != result["snapshot"]:
                 yield f"{name}: drift {drift} from {result['snapshot']}, drift_bound {drift_bound}"
-        if explanation := explain_wrong_verdict(result, descriptions, document):
+        is_inherited = result["status"] == "held" and has_inherited_hold(history, result)
+        if explanation := explain_wrong_verdict(result, descriptions, document, is_inherited):
             yield f"{name} is {result['status']}, but {explanation}: {result['message']}"
 
 
