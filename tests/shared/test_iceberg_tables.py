@@ -14,9 +14,11 @@ from pyiceberg.table.update import RemoveSnapshotRefUpdate
 from pyiceberg.types import LongType
 
 from fewround import RefusalError
+from fewround.coordinator.shared.commits import _check_size
+from fewround.coordinator.shared.workers import ListedFiles
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
-from fewround.protocol.shares import ListingQuery, unpack_sources
+from fewround.protocol.shares import Listing, ListingQuery, unpack_sources
 from fewround.protocol.sources import decode_source
 from fewround.shared.listings import Lister
 from tests.support.shared_clusters import (
@@ -81,6 +83,11 @@ def test_an_expired_committed_snapshot_needs_no_statement(cluster, name, table):
     expired_ids = [snapshot.snapshot_id for snapshot in table.snapshots()[:-1]]
     table.maintenance.expire_snapshots().by_ids(expired_ids).commit()
     commit_and_check(cluster, name, table)
+
+
+def list_table(table, directory):
+    lister = Lister(Storage(["s3://lake"]), directory)
+    return lister.list_location("rows", ListingQuery(table.metadata_location, ""))
 
 
 def expire_snapshots(table):
@@ -172,8 +179,7 @@ def test_wrong_bounds_hide_no_position_delete(cluster, store, name, table, bound
 def test_a_source_names_only_the_delete_files_with_its_rows(store, table, tmp_path):
     for file in list_data_files(table):
         add_position_deletes(store, table, {file: [0]}, has_bounds=False)
-    lister = Lister(Storage(["s3://lake"]), tmp_path)
-    listing = lister.list_location("rows", ListingQuery(table.metadata_location, ""))
+    listing = list_table(table, tmp_path)
     assert [len(decode_source(key).deletions) for key in unpack_sources(listing.sources)] == [1, 1]
 
 
@@ -181,9 +187,7 @@ def test_an_avro_codec_without_its_package_is_named(store, table, tmp_path):
     uri = table.current_snapshot().manifest_list
     store.write_object(uri, store.read_object(uri).replace(b"\x0edeflate", b"\x0csnappy"))
     with pytest.raises(StorageError, match=r"pyiceberg\[snappy\]"):
-        Lister(Storage(["s3://lake"]), tmp_path).list_location(
-            "rows", ListingQuery(table.metadata_location, "")
-        )
+        list_table(table, tmp_path)
 
 
 def test_columns_are_matched_by_field_id(cluster, store, name, table):
@@ -310,6 +314,24 @@ def test_a_manifest_list_without_its_last_block_is_refused(cluster, store, name,
     assert code == "unreadable_files" and uri in message and "total-data-files" in message
     store.write_object(uri, content)
     commit_and_check(cluster, name, table)
+
+
+@pytest.mark.xfail(strict=True, reason="without the optional totals, nothing shows the truncation")
+def test_a_truncated_manifest_list_without_totals_is_refused(store, table, tmp_path):
+    metadata = json.loads(store.read_object(table.metadata_location))
+    metadata["snapshots"][-1]["summary"] = {"operation": "append"}
+    store.write_object(table.metadata_location, json.dumps(metadata).encode())
+    content = store.read_object(uri := table.current_snapshot().manifest_list)
+    store.write_object(uri, content[: content[:-16].rindex(content[-16:]) + 16])
+    with pytest.raises(StorageError):
+        list_table(table, tmp_path)
+
+
+def test_a_listing_whose_deletes_exceed_a_message_is_refused():
+    keys = frozenset(bytes([number]) * 2**24 for number in range(4))
+    listed = ListedFiles(Listing(format="iceberg", digest="", sources=None), keys)
+    assert [obstacle.code for obstacle in _check_size(listed, 1)] == ["unsupported_table"]
+    assert _check_size(listed, 2) == []
 
 
 @pytest.mark.parametrize("format_version", [1, 2])

@@ -124,10 +124,23 @@ def test_a_moved_file_is_awaited_for_an_earlier_snapshot(cluster, store, name):
     store.delete_object(f"s3://lake/{name}/a")
     store.write_object(f"s3://lake/{name}/moved/a", content)
     store.write_object(f"s3://lake/{name}/b", encode_parquet(create_rows(1)))
-    cluster.client.commit_dataset(name, expect_rows=8000)
+    cluster.client.commit_dataset(name)
     store.proxy.fault = lambda _, path: time.sleep(5 * ("/moved/" in path))
     erase_workers(cluster)
     check_fit(cluster, name, rows, snapshot="first")
+
+
+def test_a_file_that_has_changed_its_holder_needs_no_statement(cluster, store, name):
+    create_dataset(cluster, store, name)
+    cluster.client.commit_dataset(name)
+    holder = cluster.client.get_dataset(name)["members"][0]
+    cluster.run_command("worker", "drain", holder)
+    try:
+        wait_until(lambda: not list_copies(cluster, holder, name))
+        store.write_object(f"s3://lake/{name}/new.parquet", encode_parquet(create_rows(1)))
+        assert cluster.client.commit_dataset(name)["row_count"] == 8000
+    finally:
+        cluster.run_command("worker", "drain", holder, "--undo")
 
 
 def test_a_truncated_response_is_never_a_block(cluster, store, name):

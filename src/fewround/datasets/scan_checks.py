@@ -170,6 +170,8 @@ def iterate_vacated_blocks(
     A copy of which the producer does not know, as of a repair plan, would hide their replacement.
     """
     replicas, partitions = changes.replicas, None
+    if replicas.dataset.shared:  # the leader moves its files, and the listing shows each removal
+        return
     for key, held in changes.iterate_held("relocated"):
         block = changes.blocks[key]
         if former := replicas.workers.intersection(block.holders).difference(held.holders):

@@ -115,6 +115,12 @@ class SharedLocation(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return self.uri or self.iceberg_table
 
 
-encode_source = msgspec.msgpack.Encoder().encode
+def encode_source(source: Source) -> bytes:
+    """Return its key. Without a `sequence`, that is the one which 0.6.0 has saved."""
+    fields = msgspec.structs.astuple(source)
+    return msgspec.msgpack.encode(fields if source.sequence else fields[:-1])
+
+
+encode_pinned_source = msgspec.msgpack.Encoder().encode
 decode_source = msgspec.msgpack.Decoder(Source).decode
 decode_pinned_source = msgspec.msgpack.Decoder(PinnedSource).decode

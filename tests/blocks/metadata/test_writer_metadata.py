@@ -116,6 +116,14 @@ def test_file_without_dictionary_pages_gets_no_order(tmp_path, derive_file):
     assert [item.has_unstored_order for item in definitions.values()] == [True, False]
 
 
+@pytest.mark.parametrize("is_ordered", [False, True])
+def test_order_that_is_too_long_to_keep_counts_as_unstored(tmp_path, is_ordered):
+    labels = [f"rank {number}" for number in range(2001, 0, -1)]
+    frame = pd.DataFrame({"rank": pd.Categorical.from_codes([0, 1], labels, is_ordered)})
+    frame.to_parquet(path := tmp_path / "a.parquet")
+    assert read_definitions(path, ["rank"])["rank"].has_unstored_order == is_ordered
+
+
 @pytest.mark.parametrize("content", ["{", "[" * 100_000, '{"columns": 1}'], ids=len)
 def test_invalid_pandas_metadata_makes_a_file_unreadable(data, content):
     data.write_file("a", pa.table({"x": [1]}, metadata={"pandas": content}))

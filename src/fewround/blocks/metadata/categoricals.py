@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from fewround.blocks.metadata.writer_metadata import read_pandas_columns, read_written_fields
+from fewround.limits import MAXIMUM_LEVEL_COUNT
 
 # Keys in the metadata of a field that is not a dictionary.
 CATEGORICAL_KEY = b"fewround.categorical"
@@ -61,10 +62,16 @@ def read_dictionaries(reader: pq.ParquetReader, names: Iterable[str]) -> dict[st
 def list_unstored_orders(
     reader: pq.ParquetReader, dictionaries: Mapping[str, pa.Array]
 ) -> list[str]:
-    """Return the ordered columns with several labels, of which `dictionaries` orders none."""
+    """Return the ordered columns whose order `dictionaries` lack, or that is too long to keep."""
     is_ordered = list_categoricals(reader.metadata) if dictionaries else {}
-    names = [name for name, labels in dictionaries.items() if is_ordered[name] and len(labels) <= 1]
-    return [name for name in names if _has_several_labels(reader, name)]
+    names = [
+        name
+        for name, labels in dictionaries.items()
+        if is_ordered[name] and not 1 < len(labels) <= MAXIMUM_LEVEL_COUNT
+    ]
+    return [
+        name for name in names if len(dictionaries[name]) > 1 or _has_several_labels(reader, name)
+    ]
 
 
 def _has_several_labels(reader: pq.ParquetReader, name: str) -> bool:

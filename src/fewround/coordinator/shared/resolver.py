@@ -23,7 +23,7 @@ from fewround.protocol.sources import (
     SharedLocation,
     Source,
     decode_pinned_source,
-    encode_source,
+    encode_pinned_source,
 )
 from fewround.store.records import DatasetRecord, HeldBlock
 
@@ -192,7 +192,7 @@ class SharedCommit:
                 block = best.get(*found)
                 known = decode_pinned_source(block.source).source if block.source else None
                 if known is None or self._rank_source(key, block) > self._rank_source(known, block):
-                    pinned = encode_source(PinnedSource(key, self.loaded[key].version_id))
+                    pinned = encode_pinned_source(PinnedSource(key, self.loaded[key].version_id))
                     best[found[0]] = replace(block, source=pinned)
         return blocks.apply_changes(best.items())
 

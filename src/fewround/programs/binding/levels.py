@@ -14,7 +14,7 @@ from fewround.columns.float32_labels import (
 from fewround.columns.text import match_unicode_forms, normalize_label
 from fewround.errors import RefusalError, abbreviate_names, describe_lookalike, suggest_match
 from fewround.expressions.nodes import Expression, create_constant, list_columns
-from fewround.limits import MAXIMUM_WIDE_LEVEL_COUNT
+from fewround.limits import MAXIMUM_LEVEL_COUNT, MAXIMUM_WIDE_LEVEL_COUNT
 from fewround.model.design.column_types import list_column_types
 from fewround.model.design.design import Design, Factor, Input, Roles
 from fewround.model.design.periods import bind_periods, suggest_period_declaration
@@ -77,10 +77,12 @@ def check_reference(
         component.levels or component.reference is not None or component.uses_exposure_reference
     )
     is_known = is_stated or summary.category_order or find_frozen_factor(observed, frozen)
-    if summary.has_unstored_order and not is_known:
+    is_wide = len(observed.levels) > MAXIMUM_LEVEL_COUNT  # no order of that length is kept
+    if summary.has_unstored_order and not (is_known or is_wide):
         message = (
-            f"{observed.name} is an ordered categorical, but its files do not store the order. List"
-            " the labels with C(..., levels=[...]), or declare their order with --column-type."
+            f"{observed.name} is an ordered categorical, but its files do not store the order, or "
+            f"it has over {MAXIMUM_LEVEL_COUNT:,} categories. "
+            "List the labels with C(..., levels=[...]), or declare their order with --column-type."
         )
         raise RefusalError("invalid_model", message, [observed.name])
 
