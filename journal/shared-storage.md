@@ -91,3 +91,19 @@ It found no fault in the sequence numbers and partitions of position deletes, th
 promoted types, or the other defaults. With `auth.type: oauth2`, pyiceberg requested the token outside the catalog's session, without a timeout
 and with redirects, so the worker now registers its own manager under that name. A manifest list that is truncated exactly after an Avro block read as a shorter one, so it must now have
 at least the files that the snapshot's summary counts. Without those optional totals, nothing shows the truncation.
+
+## Choices of 0.7.0
+
+[The bugs](bugs/tables) have the causes. Only the chosen option of each row was built.
+
+| Problem | Choice | Rejected, and why |
+|---|---|---|
+| An expiry cuts an Iceberg ancestry, and pyiceberg also clears the link to the expired parent | Follow the links in the earlier metadata files, which the table lists | Sequence numbers and times also increase after a rollback. A refusal after every expiry would stop correct nights. A live file of the committed snapshot is absent after a compaction |
+| A delete file without one named data file applies to its whole partition | The lister reads its `file_path` column once, so a source names only the files with its rows | A shared list for each partition needs a new stored record, and each new delete file would change every source of the partition. Bounds can be wrong |
+| A response has no length, or not the listed one | One HEAD request gives the length, and every read counts its bytes | A refusal of such responses would exclude streaming proxies |
+| Three kinds of directory, one set of rules | The rules are functions of a directory's names, which both walks call | One walk for all would put a call through an interface into the rescan of a disk, which is tuned for 40,000 files |
+
+A wrong guess: `omit_defaults` was expected to drop a new last field of `Source`. It does not for an `array_like` struct, so every saved key changed, and each
+shared dataset would have had uncommitted changes after the upgrade. `tests/compatibility/test_shared_sources.py` found that.
+
+Delete files from Spark or Trino, and a real S3, remain untested.

@@ -121,12 +121,25 @@ def test_a_snapshot_id_does_not_undo_a_committed_schema(cluster, name, table):
     first_rows = commit_and_check(cluster, name, table, table_versions=snapshot_id)
     table.update_schema().delete_column("age").commit()
     table.update_schema().rename_column("month", "age").commit()
+    cluster.client.commit_dataset(name, table_versions=snapshot_id)
+    with pytest.raises(RefusalError, match=r"another schema.*without --table-version"):
+        check_fit(cluster, name, first_rows)
     commit_and_check(cluster, name, table)
-    code, message = get_obstacle(cluster, name, table_versions=snapshot_id)
-    assert code == "table_conflict" and "schema" in message
+    commit_and_check(cluster, name, table, table_versions=snapshot_id)
     cluster.client.commit_dataset(name, table_versions=snapshot_id, allow_rollback=True)
     check_fit(cluster, name, first_rows, snapshot="latest")
     commit_and_check(cluster, name, table)
+
+
+def test_a_later_snapshot_with_an_earlier_schema_is_a_conflict(cluster, store, name, table):
+    table.update_schema().rename_column("month", "period").commit()
+    commit_and_check(cluster, name, table)
+    table.append(create_rows(2).rename_columns({"month": "period"}))
+    metadata = json.loads(store.read_object(table.metadata_location))
+    metadata["snapshots"][-1]["schema-id"] = 0
+    store.write_object(table.metadata_location, json.dumps(metadata).encode())
+    code, message = get_obstacle(cluster, name, table_versions=table.current_snapshot().snapshot_id)
+    assert code == "table_conflict" and "later schema" in message
 
 
 def test_a_tag_is_found_by_its_exact_name(cluster, name, table):

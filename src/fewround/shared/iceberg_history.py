@@ -54,12 +54,10 @@ def find_rollback(
 def _has_earlier_schema(
     metadata: TableMetadata, table: TableVersion, committed: TableVersion
 ) -> bool:
-    """A change of the schema makes no snapshot, and a schema that returns has its former id."""
-    if committed.schema_id is None or table.schema_id is None:
+    """A writer may have begun before the change. A schema that returns has its former id."""
+    if committed.schema_id is None or table.schema_id in (None, metadata.current_schema_id):
         return False
-    if table.schema_id in (committed.schema_id, metadata.current_schema_id):
-        return False
-    return table.version == committed.version or table.schema_id < committed.schema_id
+    return (table.schema_id or 0) < committed.schema_id
 
 
 def _has_ancestor(

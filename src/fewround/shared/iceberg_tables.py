@@ -19,7 +19,7 @@ from fewround.errors import abbreviate_names
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
 from fewround.protocol.shares import Listing, ListingQuery, pack_sources
-from fewround.protocol.sources import Source, TableColumn, TableSchema
+from fewround.protocol.sources import Source, TableColumn, TableSchema, TableVersion
 from fewround.shared.iceberg_history import describe_version, find_rollback, get_table_id
 from fewround.shared.iceberg_io import MetadataLoader
 from fewround.shared.iceberg_manifests import ManifestReader
@@ -35,7 +35,7 @@ class IcebergTableReader:
 
     def list_files(self, query: ListingQuery) -> Listing:
         metadata = self._load_metadata(query)
-        snapshot, iceberg_schema = _select_snapshot(metadata, query.version)
+        snapshot, iceberg_schema = _select_snapshot(metadata, query.version, query.committed)
         schema = _convert_schema(metadata, iceberg_schema)
         inputs = schema, metadata.location, snapshot and snapshot.manifest_list
         if self._files is None or self._files[0] != inputs:
@@ -103,9 +103,12 @@ class IcebergTableReader:
 
 
 def _select_snapshot(
-    metadata: TableMetadata, version: int | str | None
+    metadata: TableMetadata, version: int | str | None, committed: TableVersion | None
 ) -> tuple[Snapshot | None, Schema]:
-    """A branch has the table's current schema. A snapshot or a tag has the one of its time."""
+    """A branch has the table's current schema. A snapshot or a tag has the one of its time.
+
+    The `committed` snapshot keeps its schema, since a later change of that makes no snapshot.
+    """
     if version is None:
         return metadata.current_snapshot(), metadata.schema()
     reference = metadata.refs.get(str(version))
@@ -120,7 +123,10 @@ def _select_snapshot(
             f"The Iceberg table has no snapshot, tag or branch {version}, or it has expired. Its "
             f"tags and branches are: {abbreviate_names(sorted(metadata.refs)) or 'none'}.",
         )
-    schema = None if snapshot.schema_id is None else metadata.schema_by_id(snapshot.schema_id)
+    schema_id = snapshot.schema_id
+    if committed and committed.version == snapshot.snapshot_id and committed.schema_id is not None:
+        schema_id = committed.schema_id
+    schema = None if schema_id is None else metadata.schema_by_id(schema_id)
     return snapshot, schema or metadata.schema()
 
 

@@ -45,7 +45,7 @@ async def scan_location(
         return obstacles
     request = join_reference_name(dataset, request)
     listed = await service.list_files(
-        distributor, next(iter(request.table_versions.values()), None)
+        distributor, next(iter(request.table_versions.values()), None), request.allow_rollback
     )
     if isinstance(listed, Failure):
         return [describe_failure(listed)]

@@ -96,7 +96,10 @@ class SharedDatasets:
         return replace(job, explain_rows=distributor.explain_rows, get_latest_commit=None)
 
     async def list_files(
-        self, distributor: Distributor, version: int | str | None = None
+        self,
+        distributor: Distributor,
+        version: int | str | None = None,
+        allow_rollback: bool = False,
     ) -> ListedFiles | Failure:
         name = distributor.name
         while self.workers.is_awaiting_reconnection(distributor.get_dataset().members):
@@ -104,7 +107,8 @@ class SharedDatasets:
             self.check_serving()
         shared = distributor.get_dataset().shared
         assert shared
-        query = ListingQuery(shared.uri, shared.iceberg_table, version, shared.table)
+        committed = None if allow_rollback else shared.table
+        query = ListingQuery(shared.uri, shared.iceberg_table, version, committed)
         known, members = distributor.last_listing, distributor.get_dataset().members
         result = await self.workers.list_location(name, members, query, known, self.check_serving)
         if isinstance(result, ListedFiles):

@@ -3,13 +3,14 @@
 import asyncio
 from collections.abc import Mapping
 
+from msgspec.structs import replace
 from xxhash import xxh3_64_digest
 
 from fewround.coordinator.inventories.uncommitted import Uncommitted, describe_uncommitted
 from fewround.coordinator.shared.workers import ListedFiles
 from fewround.errors import Reason, create_reason
 from fewround.protocol.shares import Failure, ShareItem
-from fewround.protocol.sources import decode_source
+from fewround.protocol.sources import TableVersion, decode_source
 from fewround.store.records import DatasetRecord
 
 _HASH_BYTES = 8
@@ -21,6 +22,7 @@ async def find_changes(
     """Return a refusal for a new plain file, or for any difference in a table's files."""
     assert dataset.shared
     ignored, listing = dataset.shared.ignored_sources, listed.listing
+    committed_table = dataset.shared.table
     if listing.digest == dataset.shared.listing_digest and not listing.problems:
         return None
 
@@ -38,9 +40,22 @@ async def find_changes(
             Uncommitted(problem.path, f"{problem.path} ({problem.message.rstrip('.')})", False)
             for problem in listing.problems
         ]
+        if changes and _has_only_other_schema(committed_table, listing.table):
+            message = (
+                f"The table of dataset {dataset.name!r} has another schema than its last commit "
+                f"records. Run `fewround dataset commit {dataset.name}` without --table-version, "
+                f"or pass `--snapshot {dataset.latest_snapshot}`."
+            )
+            return create_reason("uncommitted_changes", message, [dataset.name])
         return describe_uncommitted(dataset, changes) if changes else None
 
     return await asyncio.to_thread(describe_changes)
+
+
+def _has_only_other_schema(committed: TableVersion | None, listed: TableVersion | None) -> bool:
+    if not (committed and listed) or committed == listed:
+        return False
+    return replace(committed, schema_id=listed.schema_id) == listed
 
 
 def describe_unlisted_location(dataset: DatasetRecord, failure: Failure) -> Reason:
