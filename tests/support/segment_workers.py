@@ -59,12 +59,18 @@ def record_reads(monkeypatch):
     return byte_counts
 
 
+def count_text_bytes(worker):
+    """Return the size of the Python strings of the open buffers, once all their arrays are read."""
+    items = [item for file in worker.engine._segments._list_files() for item in file.reader.items]
+    return sum(array.object_bytes for item in items for array in item.arrays)
+
+
 def count_resident_bytes(worker):
     """Return the size of the open buffers, without the items' arrays that no object refers to."""
     return sum(
-        file.record.byte_count
+        file.total_bytes
         - sum(
-            x.byte_count
+            x.memory_bytes
             for item in file.reader.items
             for x in item.arrays
             if x not in file.reader._arrays

@@ -31,6 +31,7 @@ from tests.support.segment_workers import (
     ROW_COUNT,
     SegmentWorker,
     count_resident_bytes,
+    count_text_bytes,
     draw_month,
     get_path,
     record_reads,
@@ -620,7 +621,7 @@ async def test_segments_precede_columns_and_may_exceed_the_cache(create_worker, 
     worker = create_worker()
     ranges = await commit_months(worker, range(3))
     sizes = [record.byte_count for record in worker.records]
-    assert worker.reader.cache.capacity_bytes == 2**28 - sum(sizes)
+    assert worker.reader.cache.capacity_bytes == 2**28 - sum(sizes) - count_text_bytes(worker)
     worker.settings["cache_bytes"] = 2 * max(sizes)
     await worker.restart_process()
     assert await worker.run_job(ranges) == 0

@@ -15,6 +15,7 @@ from tests.support.segment_workers import (
     ROW_COUNT,
     SegmentWorker,
     count_resident_bytes,
+    count_text_bytes,
     draw_month,
     record_reads,
 )
@@ -31,7 +32,7 @@ async def start_worker(tmp_path, monkeypatch, resident_share):
     await worker.commit_rows(ranges := worker.write_months(COHORTS, MONTHS))
     await worker.run_job(ranges)
     assert len(worker.records) == len(COHORTS)
-    byte_count = sum(record.byte_count for record in worker.records)
+    byte_count = sum(record.byte_count for record in worker.records) + count_text_bytes(worker)
     worker.settings["cache_bytes"] = int(resident_share * byte_count * 8 / 7)
     await worker.restart_process()
     return worker, ranges, byte_count

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fewround.kernels.fused.class_weights import compile_class_weights
 from fewround.kernels.fused.driver import compile_driver
 from fewround.kernels.fused.entry_lists import compile_entry_lists
 from fewround.kernels.fused.expansion import compile_expansion
@@ -37,6 +38,7 @@ def compile_sums() -> None:
 def compile_fused_loops() -> None:
     compile_driver()
     compile_expansion()
+    compile_class_weights()
     compile_entry_lists()
 
 

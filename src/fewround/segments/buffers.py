@@ -3,9 +3,10 @@
 A buffer has arrays at multiples of 64 bytes, a MessagePack footer, the footer's length, and its
 checksum. The footer has the offset and the checksum of each array, so its own checksum identifies
 the whole content. A buffer's *items*, the parts or the sparse chunks, can be read one at a time,
-and so can their arrays.
+and so can their arrays. An array of text is stored as MessagePack.
 """
 
+import sys
 from collections.abc import Sequence
 from typing import Any, NamedTuple, Protocol, TypeVar
 from weakref import WeakValueDictionary
@@ -48,6 +49,11 @@ class StoredArray(NamedTuple):
     offset: int
     byte_count: int
     checksum: bytes
+    object_bytes: int  # of the Python strings that an array of text becomes; 0 for numbers
+
+    @property
+    def memory_bytes(self) -> int:
+        return self.byte_count + self.object_bytes
 
 
 class StoredItem(Struct, frozen=True, array_like=True):
@@ -90,16 +96,20 @@ class BufferWriter:
         written: dict[int, tuple[object, StoredArray]] = {}  # keeps each array, so its id is unique
 
         def write_array(array: NDArray[Any]) -> object:
-            if array.dtype == object:
-                return "O", array.shape, array.tolist()
             if id(array) not in written:
-                content = np.ascontiguousarray(array).reshape(-1).view(np.uint8).data
-                stored = StoredArray(self._offset, len(content), self._write_aligned(content))
-                written[id(array)] = array, stored
+                written[id(array)] = array, self._write_array(array)
             return array.dtype.str, array.shape, written[id(array)][1]
 
         encoded = Raw(msgspec.msgpack.encode(value, enc_hook=write_array))
         return StoredItem(tuple(stored for _, stored in written.values()), encoded)
+
+    def _write_array(self, array: NDArray[Any]) -> StoredArray:
+        if array.dtype == object:
+            content = memoryview(msgspec.msgpack.encode(labels := array.tolist()))
+            object_bytes = sys.getsizeof(labels) + sum(map(sys.getsizeof, labels))
+        else:
+            content, object_bytes = np.ascontiguousarray(array).reshape(-1).view(np.uint8).data, 0
+        return StoredArray(self._offset, len(content), self._write_aligned(content), object_bytes)
 
     def _write_aligned(self, content: memoryview) -> bytes:
         """Return the checksum of `content`."""
@@ -119,7 +129,7 @@ class BufferReader:
     def __init__(self, buffer: InputBuffer, is_main: bool, checksum: bytes | None = None) -> None:
         """`checksum` is the expected one. None accepts any buffer that is intact."""
         self._buffer, self._item_type = buffer, Part if is_main else SparseChunk
-        self._arrays = WeakValueDictionary[StoredArray, NDArray[np.uint8]]()
+        self._arrays = WeakValueDictionary[StoredArray, NDArray[Any]]()
         stop = len(buffer) - _LENGTH_BYTES - CHECKSUM_BYTES
         trailer = bytes(buffer[max(stop, 0) : len(buffer)])
         length = int.from_bytes(trailer[:_LENGTH_BYTES], "little")
@@ -133,19 +143,25 @@ class BufferReader:
     def read_item(self, index: int) -> Any:
         return self._decode_value(self.items[index].content, self._item_type)
 
-    def read_array(self, stored: StoredArray) -> NDArray[np.uint8]:
-        """It is not read again while any reference to it, or to an item with it, exists."""
+    def read_array(self, stored: StoredArray) -> NDArray[Any]:
+        """Return its bytes or its strings.
+
+        It is not read again while any reference to it, or to an item with it, exists.
+        """
         if (array := self._arrays.get(stored)) is None:
-            array = np.frombuffer(self._read_bytes(*stored), np.uint8)
+            content = self._read_bytes(stored.offset, stored.byte_count, stored.checksum)
+            if stored.object_bytes:
+                array = np.array(msgspec.msgpack.decode(content), object)
+            else:
+                array = np.frombuffer(content, np.uint8)
             array = self._arrays.setdefault(stored, array)
         return array
 
     def _decode_value(self, content: Raw | memoryview, value_type: type[_Value]) -> _Value:
         def decode_array(_: type, reference: Any) -> NDArray[Any]:
             dtype, shape, location = reference
-            if dtype == "O":
-                return np.array(location, object)
-            return np.ndarray(shape, dtype, self.read_array(StoredArray(*location)))
+            array = self.read_array(StoredArray(*location))
+            return array if array.dtype == object else np.ndarray(shape, dtype, array)
 
         return msgspec.msgpack.decode(content, type=value_type, dec_hook=decode_array)
 

@@ -128,6 +128,7 @@ class DictionaryCoder:
     def __init__(self) -> None:
         self._codes: dict[object, int] = {}  # by text, integer, bits of a float, or None
         self._template: Column | None = None
+        self.character_count = 0  # of all labels
 
     @property
     def code_count(self) -> int:
@@ -149,8 +150,10 @@ class DictionaryCoder:
         codes = self._codes
         used_keys = keys[used].tolist()
         found = np.fromiter(map(codes.get, used_keys, repeat(-1)), np.int64, len(used))
-        for index in np.flatnonzero(found < 0).tolist():
+        for index in (new_indices := np.flatnonzero(found < 0).tolist()):
             found[index] = codes.setdefault(used_keys[index], len(codes))
+        if keys.dtype == object:
+            self.character_count += sum(len(used_keys[index]) for index in new_indices)
         table[used] = found
         if column.nulls is not None:
             table[-1] = codes.setdefault(None, len(codes))
@@ -161,6 +164,14 @@ class DictionaryCoder:
     def list_dtypes(self) -> list[np.dtype[Any]]:
         """Return those of the arrays that `decode_column` takes."""
         return [select_index_dtype(len(self._codes))]
+
+    def count_row_bytes(self) -> int:
+        """Return the bytes for each row of the argument of `decode_column` and of its result."""
+        code_bytes = self.list_dtypes()[0].itemsize
+        is_integer = self._template is not None and self._template.kind == "integer"
+        if None in self._codes:
+            return 2 * code_bytes + 1
+        return 2 * code_bytes if is_integer else code_bytes
 
     def decode_column(self, arrays: Sequence[NDArray[Any]], may_expand: bool = False) -> Column:
         """With `may_expand`, integers get no dictionary if they need no more bytes than codes."""
@@ -216,6 +227,9 @@ class BitCoder:
     def list_dtypes(self) -> list[np.dtype[Any]]:
         dtype = np.min_scalar_type(2**self._bit_count - 1)
         return [dtype, np.dtype(np.uint8)] if self._has_nulls else [dtype]
+
+    def count_row_bytes(self) -> int:
+        return sum(dtype.itemsize for dtype in self.list_dtypes())
 
     def decode_column(self, arrays: Sequence[NDArray[Any]], may_expand: bool = False) -> Column:
         assert self._template is not None

@@ -31,6 +31,7 @@ from fewround.segments.staging import Staging
 # Beyond these, the first rows were not typical, and a new segment chooses better roles.
 _MAXIMUM_CODE_COUNT = 2**17
 _MAXIMUM_LABEL_COUNT = 2**21
+_MAXIMUM_CHARACTER_COUNT = 2**26  # of the labels of all columns
 _MAXIMUM_ENTRY_COUNT = 2**21
 _MAXIMUM_SPARSE_SHARE = 0.5
 _MAXIMUM_NODE_COUNT = 2**21  # beyond it, all records are packed and the trie starts again
@@ -101,10 +102,14 @@ class Packer:
         return self._flow.row_count
 
     def check_size(self) -> None:
-        for name, coder in (self._coders | self._entries.coders).items():
+        all_coders = self._coders | self._entries.coders
+        coders = {name: x for name, x in all_coders.items() if isinstance(x, DictionaryCoder)}
+        if sum(coder.character_count for coder in coders.values()) > _MAXIMUM_CHARACTER_COUNT:
+            raise SegmentMismatchError(f"The labels exceed {_MAXIMUM_CHARACTER_COUNT} characters.")
+        for name, coder in coders.items():
             is_text = name in self._types and self._types[name].kind == "string"
             limit = _MAXIMUM_LABEL_COUNT if is_text else _MAXIMUM_CODE_COUNT
-            if isinstance(coder, DictionaryCoder) and coder.code_count > limit:
+            if coder.code_count > limit:
                 raise SegmentMismatchError(f"Column {name!r} has more than {limit} values.")
         if self._entries.entry_count > _MAXIMUM_ENTRY_COUNT:
             raise SegmentMismatchError(f"The segment has over {_MAXIMUM_ENTRY_COUNT} entries.")
@@ -211,7 +216,7 @@ class Packer:
     def _create_encoder(self, columns: Mapping[str, Column]) -> TileEncoder:
         codes = {name: coder.encode_column(columns[name]) for name, coder in self._coders.items()}
         self._format.allocate_bits(codes)
-        self._flow.update_format()
+        self._flow.update_format(sum(coder.count_row_bytes() for coder in self._coders.values()))
         return TileEncoder(self._format, codes)
 
     def _limit_trie(self) -> None:

@@ -50,7 +50,7 @@ class RecordFlow:
         self._staging = Staging(scratch)
         self._recallable_count = 0  # the last records of `_staging`, which are the last rows
         self._recalled_bytes = 0  # the most at once; the planes keep their pages
-        self._packed_count = 0
+        self._packed_count = self._slot_bytes = 0
         self._period_start = self._previous_period_start = 0  # rows
 
     @property
@@ -61,7 +61,9 @@ class RecordFlow:
         """Keep the records of the period that ends here until the next one has ended."""
         self._previous_period_start, self._period_start = self._period_start, self.row_count
 
-    def update_format(self) -> None:
+    def update_format(self, slot_bytes: int) -> None:
+        """`slot_bytes` is the size of a record whose columns are unpacked, as in a part."""
+        self._slot_bytes = slot_bytes
         if self._format.word_count > len(self.tile):
             self.tile = create_tile(self._format.word_count)
             capacity = max(self._compute_capacity(), self._table.record_count)
@@ -107,7 +109,8 @@ class RecordFlow:
         """Return the size at which parts fit in the memory that is left, and are about equal."""
         table_bytes = self._peak_table_size * (4 * self._format.word_count + _LOOKUP_BYTES)
         plane_count = max(len(self._staging.planes), len(self.tile) - HISTORY_WORD_COUNT) + 2
-        size = max(self._memory_bytes - table_bytes, self._recalled_bytes) // (4 * plane_count)
+        record_bytes = max(4 * plane_count, self._slot_bytes)
+        size = max(self._memory_bytes - table_bytes, self._recalled_bytes) // record_bytes
         size = min(max(size, TILE_ROW_COUNT), MAXIMUM_PART_SIZE - TILE_ROW_COUNT)
         if (remaining_count := self._expected_row_count - self._packed_count) > size:
             return -(-remaining_count // -(-remaining_count // size))

@@ -17,6 +17,7 @@ _MAXIMUM_FACTOR_SIZE = 32  # of numbers that the cells may have
 _MAXIMUM_SPARSE_SHARE = 0.06
 _MAXIMUM_SPARSE_RESPONSE_SHARE = 0.2
 _MINIMUM_IDENTIFIER_COUNT = 2048
+_MINIMUM_FREE_TEXT_COUNT = 64  # of distinct values
 _MAXIMUM_KEY_BYTES = 40  # of a table that is packed whole; a wider one packs its hinted columns
 _MINIMUM_EXPOSURE_COUNT = 8  # of distinct values
 _MAXIMUM_PERIOD_YEARS = 0.26
@@ -46,10 +47,10 @@ class _Sample:
         is_sparse = zero_count >= (1 - maximum_share) * len(self.values)
         return "sparse" if is_sparse and self.column.kind in NUMERIC_KINDS else None
 
-    def is_flag(self, name: str) -> bool:
-        """Return whether the column seems to be a predictor, even if it is mostly zero."""
-        is_flag = self.column.kind == "boolean" or _FLAG_NAME.search(name)
-        return bool(is_flag and not _CLAIM_NAME.search(name))
+    def is_free_text(self) -> bool:
+        """Return whether few of the values repeat, as in notes or the identifiers of claims."""
+        limit = max(_MINIMUM_FREE_TEXT_COUNT, self.counts.sum() / 2)
+        return bool(self.column.kind == "string" and len(self.distinct) > limit)
 
     def is_exposure(self, name: str) -> bool:
         """Return whether most rows have a whole period, as a fraction of a year or as 1."""
@@ -80,6 +81,12 @@ class _Sample:
         return is_short and self.has_times() and bool(_PERIOD_NAME.search(name))
 
 
+def is_flag(name: str, column: Column) -> bool:
+    """Return whether the column seems to be a predictor, even if it is mostly zero."""
+    has_flag_values = column.kind == "boolean" or _FLAG_NAME.search(name)
+    return bool(has_flag_values and not _CLAIM_NAME.search(name))
+
+
 def choose_roles(
     columns: Mapping[str, Column], source_starts: NDArray[np.intp], hints: SegmentHints
 ) -> ColumnPlan:
@@ -94,9 +101,10 @@ def choose_roles(
         share = _MAXIMUM_SPARSE_RESPONSE_SHARE if is_response else _MAXIMUM_SPARSE_SHARE
         is_measure = name in hints.measure_names
         is_predictor = name in hints.key_names or sample.column.is_partition
-        is_predictor |= not is_response and (is_measure or sample.is_flag(name))
+        is_predictor |= not is_response and (is_measure or is_flag(name, sample.column))
         if not is_predictor and (role := sample.find_sparse_role(share)):
-            plan.roles[name] = role
+            if name in hinted or not sample.is_free_text():
+                plan.roles[name] = role
         elif is_response and not is_measure:
             plan.roles[name] = "key"
         elif is_constant and sample.valid_share and sample.is_period(name):

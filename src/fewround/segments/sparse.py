@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.columns.construction import create_null_column
+from fewround.columns.construction import count_column_bytes, create_null_column
 from fewround.columns.operations import expand_entries, get_entries, select_rows
 from fewround.columns.rare_rows import find_rare_rows, list_other_rows
 from fewround.columns.row_loops import find_true_indices, view_bits
@@ -31,7 +31,7 @@ from fewround.segments.format import (
 )
 from fewround.segments.records import Words
 
-_CHUNK_ROW_COUNT = 2**20
+_CHUNK_ROW_COUNT, _CHUNK_BYTES = 2**20, 2**26  # a chunk ends once it has either
 
 
 def extract_sparse_rows(
@@ -102,20 +102,28 @@ def _select_sources(chunk: SparseChunk, source_indices: NDArray[np.int64]) -> Sp
     )
 
 
+def _count_chunk_bytes(chunk: SparseChunk) -> int:
+    items = chunk.sparse_columns.values()
+    arrays = chunk.source_indices, chunk.row_offsets, *(item.row_indices for item in items)
+    columns = *chunk.columns.values(), *(item.column for item in items)
+    return sum(array.nbytes for array in arrays) + sum(map(count_column_bytes, columns))
+
+
 class SparseBuilder:
     def __init__(self, file: OutputFile, roles: Mapping[str, Role]) -> None:
         self.row_count = 0
         self._writer = BufferWriter(file)
         self._roles = {name: role for name, role in roles.items() if role in SPARSE_ROLES}
         self._pending: list[SparseChunk] = []
-        self._pending_row_count = 0
+        self._pending_row_count = self._pending_bytes = 0
 
     def add_chunk(self, chunk: SparseChunk | None) -> None:
         if chunk and len(chunk.row_offsets):
             self._pending.append(chunk)
             self.row_count += len(chunk.row_offsets)
             self._pending_row_count += len(chunk.row_offsets)
-            if self._pending_row_count >= _CHUNK_ROW_COUNT:
+            self._pending_bytes += _count_chunk_bytes(chunk)
+            if self._pending_row_count >= _CHUNK_ROW_COUNT or self._pending_bytes >= _CHUNK_BYTES:
                 self._write_chunk()
 
     def add_segment(self, segment: Segment, source_indices: NDArray[np.int64]) -> None:
@@ -141,7 +149,8 @@ class SparseBuilder:
         )
 
     def _write_chunk(self) -> None:
-        chunks, self._pending, self._pending_row_count = self._pending, [], 0
+        chunks, self._pending = self._pending, []
+        self._pending_row_count = self._pending_bytes = 0
         if not chunks:
             return
         starts = np.cumsum([0, *(len(chunk.row_offsets) for chunk in chunks)], dtype=np.uint32)

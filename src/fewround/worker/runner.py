@@ -98,6 +98,8 @@ class TaskRunner:
             self._demote_former_blocks(job_id)
             self._reader.cache.limit_working_set(self._start_times.pop(job_id))
             del self._borrowed_ids[job_id]
+            if not self._block_ids:
+                self._segments.release_plans()
         for job_id in self._reserved_entries.keys() - job_ids:
             self._release_entries(self._reserved_entries.pop(job_id))
         for job_id in self._quiet_entries.keys() - job_ids:
@@ -243,7 +245,7 @@ class TaskRunner:
 
         rows = replace(rows, check_interrupt=check_interrupt)
         try:
-            with memory.activate(rows.guard_disk):
+            with memory.activate(rows.guard_disk), self._segments.activate():
                 rows.check_interrupt()
                 if isinstance(request, PackRequest):
                     return self._pack_rows(request, rows, cache), 0

@@ -10,7 +10,7 @@ import functools
 from collections.abc import Callable, Hashable, Iterable
 from contextlib import suppress
 from dataclasses import replace
-from weakref import WeakKeyDictionary, ref
+from weakref import ref
 
 import numpy as np
 from msgspec import structs
@@ -24,12 +24,12 @@ from fewround.kernels.fused.plan import UnsupportedModelError
 from fewround.kernels.fused.runs import (
     FusedRun,
     Run,
+    count_run_bytes,
     excludes_slots,
     is_zero,
     plan_runs,
 )
 from fewround.kernels.sums import Sums, SumsAccumulator, SumsOptions, add_sums, create_zero_sums
-from fewround.lru import LruCache
 from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.encoding import Encoder
 from fewround.model.design.selection import ColumnPlan
@@ -39,13 +39,16 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.codec import encode_value
 from fewround.segments.codes import repeat_row
 from fewround.segments.format import Part, Segment
+from fewround.segments.memory_account import (
+    CachedValue,
+    MemoryLimitError,
+    Reservation,
+    get_memory_account,
+)
 from fewround.segments.reader import iterate_sparse_batches
 
 # The most that the sums of the slots may exceed the result by. `MERGING_FACTOR` covers it.
 _MAXIMUM_CANCELLATION = 2.0
-# The runs of each part, for the latest segments, designs and selections. None is `expand_part`.
-_PLANS = WeakKeyDictionary[Part, LruCache[Hashable, tuple[list[Run] | None]]]()
-_PLAN_COUNT = 4  # of a part
 # The score of a zero response is at most of the order of the mean, which the plain kernel subtracts
 # too. With another link, a well predicted event can have a far larger one.
 _LINKS_WITH_BOUNDED_SCORE = ("log", "identity", "logit")
@@ -136,25 +139,53 @@ class SegmentAccumulator:
             design = structs.replace(design, roles=structs.replace(design.roles, response=None))
         key = ref(segment), self._design_key, is_selected.tobytes()
         for part in segment.parts:
-            runs = None
-            if not self._options.is_precise:
-                plans = _PLANS.setdefault(part, LruCache(_PLAN_COUNT))
-                if (item := plans.get_value(key)) is None:
-                    plans.put_value(key, item := (self._plan_part(segment, part, is_selected),))
-                (runs,) = item
-            if runs is None or not self._add_runs(part, runs, check_interrupt):
+            if self._options.is_precise or not self._add_planned_part(
+                segment, part, is_selected, key, check_interrupt
+            ):
                 batches = expand_part(design, segment, part, is_selected)
                 self._slots.add_batches(batches, segment.merged_row_count, check_interrupt)
 
+    def _add_planned_part(
+        self,
+        segment: Segment,
+        part: Part,
+        is_selected: NDArray[np.bool_],
+        key: Hashable,
+        check_interrupt: Callable[[], None],
+    ) -> bool:
+        """Like `_add_runs`. Runs that are in use are charged to a reservation, not to the cache."""
+        account = get_memory_account()
+        with Reservation() as reservation:
+            try:
+                if cached := account.part_cache.pop_value(part, key):
+                    reservation.add_bytes(cached.byte_count)
+                else:
+                    runs = self._plan_part(segment, part, is_selected, reservation)
+                    cached = CachedValue(
+                        runs, sum(map(count_run_bytes, runs or ())), self._design_key
+                    )
+            except MemoryLimitError:
+                return False
+            is_added = cached.value is not None and self._add_runs(
+                part, cached.value, check_interrupt
+            )
+        account.part_cache.put_value(part, key, cached)
+        account.charge_part_cache()
+        return is_added
+
     def _plan_part(
-        self, segment: Segment, part: Part, is_selected: NDArray[np.bool_]
+        self, segment: Segment, part: Part, is_selected: NDArray[np.bool_], reservation: Reservation
     ) -> list[Run] | None:
+        """Return None if the part needs `expand_part`, however much memory is free."""
         names = self._encoder.column_names
         entries = {name: item for name, item in segment.entries.columns.items() if name in names}
         arguments = part, entries, segment.select_entries(is_selected), segment.fill_columns
-        with suppress(UnsupportedModelError, RefusalError):
-            return plan_runs(self._design, self._family, *arguments)
-        return None
+        try:
+            return plan_runs(self._design, self._family, *arguments, reservation)
+        except MemoryLimitError:
+            raise
+        except (UnsupportedModelError, RefusalError):
+            return None
 
     def _add_runs(self, part: Part, runs: list[Run], check_interrupt: Callable[[], None]) -> bool:
         """Return False, and add nothing, if the reader's rows must decide the sums or the error."""

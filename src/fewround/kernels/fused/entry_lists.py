@@ -9,6 +9,9 @@ from fewround.jit import define_allocating_kernel
 from fewround.kernels.fused.driver import freeze_array
 from fewround.protocol.aggregate import FloatArray
 from fewround.segments.format import Histories
+from fewround.segments.memory_account import Reservation
+
+_ITEM_BYTES = 32  # the three arrays of `EntryLists`, and then their copies or two operands
 
 
 class EntryLists(NamedTuple):
@@ -20,11 +23,12 @@ class EntryLists(NamedTuple):
 
 
 def create_entry_lists(
-    histories: Histories, weights: FloatArray, kinds: NDArray[np.intp]
+    histories: Histories, weights: FloatArray, kinds: NDArray[np.intp], reservation: Reservation
 ) -> EntryLists:
     """Return the total of `weights` for each of `kinds` in each node. Both are by entry."""
     depths = histories.sum_by_node((weights != 0).astype(np.float64))
     capacity = len(depths) + int(np.minimum(depths, kinds.max() + 1).sum())
+    reservation.add_bytes(_ITEM_BYTES * capacity)
     trie = freeze_array(histories.parents), freeze_array(histories.entry_indices)
     return EntryLists(*_link_items(*trie, weights, kinds, capacity))
 

@@ -7,7 +7,7 @@ classes. Any other model takes a run for each class, in which those columns are 
 """
 
 import functools
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
@@ -20,6 +20,7 @@ from fewround.columns.operations import get_entries, index_column, select_rows
 from fewround.errors import RefusalError
 from fewround.expressions.conditions import split_conjunction
 from fewround.expressions.nodes import Expression, create_constant, list_columns
+from fewround.kernels.fused.class_weights import sum_class_weights
 from fewround.kernels.fused.domains import BoundTerm, Domain, Terms, tabulate_terms
 from fewround.kernels.fused.entry_lists import create_entry_lists
 from fewround.kernels.fused.plain_runs import PlainRun
@@ -36,6 +37,7 @@ from fewround.model.families.families import Family
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Column
 from fewround.segments.format import Part
+from fewround.segments.memory_account import Reservation
 
 # Every term of a zero response is a constant multiple of one power of the mean.
 _PROPORTIONAL_FAMILIES = ("poisson", "tweedie")
@@ -110,14 +112,26 @@ def plan_runs(
     entries: Mapping[str, Column],
     is_selected: NDArray[np.bool_],
     constants: Mapping[str, Column],
+    reservation: Reservation,
 ) -> list[Run]:
     """Return runs whose sums add up to those of the entries that are selected.
 
-    `constants` has one row of each sparse column. It may raise an `UnsupportedModelError`, or a
-    `RefusalError` whose cause is in rows that the model excludes.
+    `constants` has one row of each sparse column. It may raise an `UnsupportedModelError`, a
+    `MemoryLimitError`, or a `RefusalError` whose cause is in rows that the model excludes.
     """
     columns = {name: column for name, column in entries.items() if not part.has_column(name)}
-    return list(_RunPlanner(design, part, columns, is_selected, constants).plan_runs(family))
+    planner = _RunPlanner(design, part, columns, is_selected, constants, reservation)
+    return list(planner.plan_runs(family))
+
+
+def count_run_bytes(run: Run) -> int:
+    """Return the size of its arrays, without those that are views of its part."""
+    if isinstance(run, PlainRun):
+        return run.node_weights.nbytes
+    plan = run.plan
+    arrays = [plan.node_weights, *plan.outer_terms, *(x for item in plan.group_terms for x in item)]
+    arrays += [x for x in plan.operands if isinstance(x, np.ndarray) and x.flags.writeable]
+    return sum(array.nbytes for array in arrays)
 
 
 class _RunPlanner:
@@ -128,7 +142,9 @@ class _RunPlanner:
         columns: Mapping[str, Column],
         is_selected: NDArray[np.bool_],
         constants: Mapping[str, Column],
+        reservation: Reservation,
     ) -> None:
+        self._reservation = reservation
         self._design, self._part, self._columns, self._constants = design, part, columns, constants
         self._weights = is_selected.astype(np.float64)
         self._listed: dict[str, FloatArray] = {}  # the exposures and offsets of the `EntryLists`
@@ -240,7 +256,7 @@ class _RunPlanner:
         if len(first_entries) > _MAXIMUM_RUN_COUNT:
             raise UnsupportedModelError
         for index, entry in enumerate(first_entries):
-            if not (weights := self._sum_weights(classes, [index])).table.any():
+            if not (weights := self._sum_weights(classes, range(index, index + 1))).table.any():
                 continue
             constants = {**self._constants, **self._select_entries(entry[None])}
             try:
@@ -270,18 +286,20 @@ class _RunPlanner:
         _, first_entries, classes = np.unique(np.stack(keys, 1), True, True, axis=0)
         return classes.ravel(), first_entries
 
-    def _sum_weights(self, classes: NDArray[np.intp], indices: Sequence[int]) -> NodeWeights:
+    def _sum_weights(self, classes: NDArray[np.intp], indices: range) -> NodeWeights:
         histories, values = self._part.histories, np.zeros(len(self._weights))
-        table = np.zeros((len(histories.parents), pad_width(len(indices))))
-        for position, index in enumerate(indices):
-            values[self._indices] = np.where(classes == index, self._weights[self._indices], 0.0)
-            table[:, position] = histories.sum_by_node(values)
+        is_summed = (indices.start <= classes) & (classes < indices.stop)
+        entries, positions = self._indices[is_summed], np.zeros(len(values), np.intp)
+        values[entries] = self._weights[entries]
+        positions[entries] = classes[is_summed] - indices.start
         if not self._listed:
+            width = pad_width(len(indices))
+            table = sum_class_weights(histories, values, positions, width, self._reservation)
             return NodeWeights(table, len(indices))
         distinct, kinds = np.unique(
             np.stack(list(self._listed.values())), return_inverse=True, axis=1
         )
-        lists = create_entry_lists(histories, values, kinds.ravel())
+        lists = create_entry_lists(histories, values, kinds.ravel(), self._reservation)
         arrays = {
             key: Argument(row[lists.kinds]) for key, row in zip(self._listed, distinct, strict=True)
         }

@@ -4,7 +4,7 @@ A merged row is evaluated once for each *class*: the entries that agree in the c
 Its values are added to the nodes of its history, and each node passes them on to its entries.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -19,9 +19,10 @@ from fewround.model.design.encoding import Encoder
 from fewround.passes.merged_rows import iterate_encoded_rows
 from fewround.passes.sparse_rows import list_role_names
 from fewround.protocol.aggregate import FloatArray
-from fewround.protocol.rows import Batch
+from fewround.protocol.rows import Batch, Column
 from fewround.segments.codes import repeat_row
-from fewround.segments.format import SPARSE_ROLES, Segment
+from fewround.segments.format import LANE_COUNT, SPARSE_ROLES, Histories, Part, Segment
+from fewround.segments.memory_account import Reservation
 from fewround.segments.reader import classify_entries, iterate_slice_ranges
 from fewround.segments.statistics import Mask
 
@@ -50,12 +51,33 @@ def sum_by_entry(
     """Return for each entry the sum of each of `list_values`, and then the number of its rows.
 
     The rows are those that `design` selects, with default values in the sparse columns. Without
-    any, the result is None. Only every `stride`-th merged row counts.
+    any, the result is None. Only every `stride`-th merged row counts. It may raise
+    `MemoryLimitError`.
     """
     names, table = [x for x in Encoder(design).column_names if x in segment.roles], None
     key_names = list_role_names(segment, names, "key")
     fills = {x: segment.fill_columns[x] for x in list_role_names(segment, names, *SPARSE_ROLES)}
     classes, first_entries = find_entry_classes(segment, is_entry_selected, names)
+
+    def iterate_values(
+        part: Part, is_in_class: Mask, constants: dict[str, Column]
+    ) -> Iterator[tuple[list[NDArray[Any]], list[NDArray[Any]]]]:
+        """Yield the nodes and the values of each batch of slots."""
+        histories = part.histories
+        is_node_live = histories.sum_by_node(is_in_class.astype(np.float64)) > 0
+        for slices in iterate_slice_ranges(part) if is_node_live.any() else ():
+            check_interrupt()
+            nodes = [codes[slices.first_slot : slices.stop_slot] for codes in histories.codes]
+            is_live = np.logical_or.reduce([gather_entries(is_node_live, x) for x in nodes])
+            if not len(slots := np.ascontiguousarray(find_true_indices(is_live)[::stride])):
+                continue
+            columns = {name: slices.read_column(name, slots) for name in key_names}
+            columns |= {name: repeat_row(x, len(slots)) for name, x in constants.items()}
+            batch = Batch("", 0, len(slots), columns, segment.column_names)
+            for _, rows, selected in iterate_encoded_rows(design, [(batch, slots)], checks_values):
+                values = [*list_values(rows), np.ones(rows.row_count, np.uint8)]
+                yield [gather_entries(item, selected) for item in nodes], values
+
     for first in first_entries[:, np.newaxis]:
         is_in_class = classes == first
         constants = fills | {
@@ -63,31 +85,34 @@ def sum_by_entry(
             for name in list_role_names(segment, names, "entry")
         }
         for part in segment.parts:
-            histories, node_sums = part.histories, None
-            is_node_live = histories.sum_by_node(is_in_class.astype(np.float64)) > 0
-            for slices in iterate_slice_ranges(part) if is_node_live.any() else ():
-                check_interrupt()
-                nodes = [codes[slices.first_slot : slices.stop_slot] for codes in histories.codes]
-                is_live = np.logical_or.reduce([gather_entries(is_node_live, x) for x in nodes])
-                if not len(slots := np.ascontiguousarray(find_true_indices(is_live)[::stride])):
-                    continue
-                columns = {name: slices.read_column(name, slots) for name in key_names}
-                columns |= {name: repeat_row(x, len(slots)) for name, x in constants.items()}
-                batch = Batch("", 0, len(slots), columns, segment.column_names)
-                for _, rows, selected in iterate_encoded_rows(
-                    design, [(batch, slots)], checks_values
-                ):
-                    values = [*list_values(rows), np.ones(rows.row_count, np.uint8)]
-                    node_sums = node_sums or NodeSums(len(histories.parents), len(values))
-                    node_sums.add_rows([gather_entries(item, selected) for item in nodes], values)
-            if node_sums is not None:
-                totals = node_sums.get_totals()
-                sums = np.zeros((len(is_in_class), totals.shape[1]))
-                trie = view_bits(histories.parents), view_bits(histories.entry_indices)
-                _add_to_entries(*trie, totals, sums)
+            batches = iterate_values(part, is_in_class, constants)
+            if (sums := _sum_part(part.histories, len(classes), batches)) is not None:
                 sums[~is_in_class] = 0.0
-                table = sums if table is None else table + sums
+                table = sums if table is None else np.add(table, sums, out=table)
     return table
+
+
+def _sum_part(
+    histories: Histories,
+    entry_count: int,
+    batches: Iterable[tuple[list[NDArray[Any]], list[NDArray[Any]]]],
+) -> FloatArray | None:
+    node_count, node_sums = len(histories.parents), None
+    with Reservation() as reservation:
+        for nodes, values in batches:
+            if node_sums is None:  # the nodes' table is copied, and the caller has the entries' too
+                reservation.add_bytes(
+                    2 * 8 * (node_count + entry_count) * (len(values) + LANE_COUNT)
+                )
+                node_sums = NodeSums(node_count, len(values))
+            node_sums.add_rows(nodes, values)
+        if node_sums is None:
+            return None
+        totals = node_sums.get_totals()
+        sums = np.zeros((entry_count, totals.shape[1]))
+        trie = view_bits(histories.parents), view_bits(histories.entry_indices)
+        _add_to_entries(*trie, totals, sums)
+        return sums
 
 
 @define_kernel

@@ -21,6 +21,7 @@ from fewround.passes.pack_request import PackRequest
 from fewround.protocol.messages import RowRange
 from fewround.segments.buffers import BufferDamagedError, create_segment
 from fewround.segments.format import Segment
+from fewround.segments.memory_account import UNCHARGED_CACHE_BYTES, MemoryAccount
 from fewround.worker.segments.files import (
     BufferFile,
     BufferOutput,
@@ -44,6 +45,7 @@ CACHED_BYTES_PER_ROW = 32  # of a typical model's columns
 _RECORD_NAME = "record"
 _BUFFER_NAMES = "main", "sparse"
 _RESIDENT_SHARE = 7 / 8  # of the cache, so that the columns of a night's rows still fit
+_PLAN_SHARE = 3 / 4  # of what segments and reservations leave, for the same reason
 _BUILD_ALLOWANCE_BYTES = 2**29  # beside the cache, for all reservations of a core
 
 logger = structlog.get_logger()
@@ -58,15 +60,21 @@ class NewSegment:
     sparse_file: BufferOutput
 
 
-class SegmentCache:
-    """Resident segments count against the column cache's capacity, and precede its columns."""
+class SegmentCache(MemoryAccount):
+    """The account of the column cache's capacity.
+
+    Reservations precede resident segments, those the kernels' plans, and those the columns.
+    """
 
     def __init__(self, reader: BlockReader, store: DerivedStore) -> None:
+        super().__init__()
         self._reader = reader
         self.store = store
         self._records: dict[str, SegmentRecord] = {}  # of the store, by id
         self._open: dict[str, OpenSegment] = {}  # by id
-        self._reservations: list[int] = []  # of each builder, and of each large item of a task
+        self._reservations: list[
+            int
+        ] = []  # of each builder, and of a task's large items and tables
         self._dataset = ""  # of the segment that was used last
         self._lock = threading.Lock()  # of the division of the memory
         self.chooser = SegmentChooser()
@@ -144,6 +152,20 @@ class SegmentCache:
     def count_unreserved_bytes(self) -> int:
         """Return what another builder can reserve without an eviction."""
         return self.count_free_bytes() + max(_BUILD_ALLOWANCE_BYTES - sum(self._reservations), 0)
+
+    def count_available_bytes(self) -> int:
+        """A pass evicts no segment, which the next pass would have to read again."""
+        total_bytes = self._reader.cache.total_bytes + _BUILD_ALLOWANCE_BYTES
+        return total_bytes - self._count_resident_bytes() - sum(self._reservations)
+
+    def charge_part_cache(self) -> None:
+        if self.part_cache.count_bytes() > UNCHARGED_CACHE_BYTES:
+            self._limit_columns()
+
+    def release_plans(self) -> None:
+        """Return the bytes of the kernels' plans to the column cache."""
+        self.part_cache.evict_values(UNCHARGED_CACHE_BYTES)
+        self._limit_columns()
 
     @contextmanager
     def reserve_memory(self, byte_count: int) -> Iterator[None]:
@@ -283,8 +305,10 @@ class SegmentCache:
         """Leave the column cache what `segment_bytes`, or the resident segments, do not take."""
         if segment_bytes is None:
             segment_bytes = self._count_resident_bytes()
-        cache = self._reader.cache
-        if cache.reserve_bytes(segment_bytes + self._count_reserved_bytes()):
+        cache, used_bytes = self._reader.cache, segment_bytes + self._count_reserved_bytes()
+        limit_bytes = int(_PLAN_SHARE * max(cache.total_bytes - used_bytes, 0))
+        plan_bytes = self.part_cache.evict_values(UNCHARGED_CACHE_BYTES + limit_bytes)
+        if cache.reserve_bytes(used_bytes + max(plan_bytes - UNCHARGED_CACHE_BYTES, 0)):
             POOL.release_memory(cache.capacity_bytes - cache.used_bytes)
 
     def _count_resident_bytes(self) -> int:

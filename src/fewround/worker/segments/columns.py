@@ -12,10 +12,12 @@ from fewround.columns.hashing import is_model_input
 from fewround.columns.logical_types import PIECE_TIMESTAMP
 from fewround.columns.operations import get_values
 from fewround.protocol.rows import Batch, Column
+from fewround.segments.roles import is_flag
 
 COMPARED_ROW_COUNT = 2**16  # of each of two periods
 _EXAMINED_ROW_COUNT = 2**12
 _MAXIMUM_SPARSE_SHARE = 0.06
+_ROW_INDEX_BYTES = 4  # of each value in the sparse table
 _MINIMUM_MATCH_COUNT = 64
 _MINIMUM_STABLE_COUNT = 2  # of the columns that confirm that matched rows are one policy's
 _MAXIMUM_EXPOSURE_COUNT = 2**9  # of distinct fractions of a year
@@ -34,9 +36,15 @@ def choose_columns(
 
     `periods` has the first rows of two successive periods of a series, or is empty.
     """
-    dense = {name: column for name, column in first.columns.items() if is_dense(column)}
+    shares = {name: _compute_nonzero_share(column) for name, column in first.columns.items()}
+    dense = {name: x for name, x in first.columns.items() if shares[name] > _MAXIMUM_SPARSE_SHARE}
     row_bytes = sum(column.values.itemsize for column in dense.values() if is_model_input(column))
-    if row_bytes > MAXIMUM_KEPT_ROW_BYTES:
+    sparse_bytes = sum(
+        1 if is_flag(name, column) else shares[name] * (column.values.itemsize + _ROW_INDEX_BYTES)
+        for name, column in first.columns.items()
+        if name not in dense
+    )
+    if max(row_bytes, sparse_bytes) > MAXIMUM_KEPT_ROW_BYTES:
         return frozenset(hinted_names)
     names = [name for name in dense if all(name in item.columns for item in periods)]
     columns = [{name: item.columns[name] for name in names} for item in periods]
@@ -89,8 +97,12 @@ def _list_values(column: Column) -> NDArray[Any]:
     return values if column.nulls is None else np.where(column.nulls, 0, values)
 
 
-def is_dense(column: Column, share: float = _MAXIMUM_SPARSE_SHARE) -> bool:
+def is_dense(column: Column, share: float) -> bool:
     """Return whether more than `share` of the first rows are neither zero nor null."""
+    return _compute_nonzero_share(column) > share
+
+
+def _compute_nonzero_share(column: Column) -> float:
     head = slice_column(column, 0, min(len(column.values), _EXAMINED_ROW_COUNT))
     is_set = (get_values(head) != 0) & (True if head.nulls is None else ~head.nulls)
-    return bool(is_set.mean() > share)
+    return float(is_set.mean())

@@ -67,7 +67,7 @@ class _DiskBuffer:
 class _Resident:
     """What a `BufferFile` keeps of one item."""
 
-    arrays: dict[StoredArray, NDArray[np.uint8] | None]  # None until it is read
+    arrays: dict[StoredArray, NDArray[Any] | None]  # None until it is read
     missing_bytes: int  # of the other arrays
     is_loaded: bool = False
     item: Any = None  # only if no array is missing
@@ -93,6 +93,8 @@ class BufferFile(Sequence[Any]):
         self._on_damage = on_damage
         self._item_bytes = [_count_bytes(item.arrays) for item in self.reader.items]
         self.evictable_bytes = self.missing_bytes = sum(self._item_bytes)  # not the footer's
+        object_bytes = sum(x.object_bytes for item in self.reader.items for x in item.arrays)
+        self.total_bytes = record.byte_count + object_bytes
         self._limit_bytes = 0
         self._residents = [_Resident({}, size) for size in self._item_bytes]  # by item
 
@@ -113,7 +115,7 @@ class BufferFile(Sequence[Any]):
 
     @property
     def resident_bytes(self) -> int:
-        return self.record.byte_count - self.missing_bytes
+        return self.total_bytes - self.missing_bytes
 
     def limit_arrays(self, limit_bytes: int) -> None:
         """Choose resident arrays of at most `limit_bytes`. A task keeps those that it is using."""
@@ -125,12 +127,12 @@ class BufferFile(Sequence[Any]):
             free_bytes = limit_bytes * size // max(remaining_bytes, 1)
             missing_bytes = size
             for stored in sorted(
-                self.reader.items[index].arrays, key=lambda x: (x not in former, -x.byte_count)
+                self.reader.items[index].arrays, key=lambda x: (x not in former, -x.memory_bytes)
             ):
-                if stored.byte_count <= free_bytes:
+                if stored.memory_bytes <= free_bytes:
                     arrays[stored] = former.get(stored)
-                    free_bytes -= stored.byte_count
-                    missing_bytes -= stored.byte_count
+                    free_bytes -= stored.memory_bytes
+                    missing_bytes -= stored.memory_bytes
             if arrays.keys() != former.keys():
                 self._residents[index] = _Resident(arrays, missing_bytes)
             limit_bytes -= size - missing_bytes
@@ -165,7 +167,7 @@ class BufferFile(Sequence[Any]):
 
 
 def _count_bytes(arrays: Iterable[StoredArray]) -> int:
-    return sum(stored.byte_count for stored in arrays)
+    return sum(stored.memory_bytes for stored in arrays)
 
 
 def open_buffer(path: Path, record: BufferRecord) -> InputBuffer:

@@ -62,7 +62,7 @@ def divide_memory(segments: Iterable[OpenSegment], limit_bytes: int, dataset: st
                 is_unused &= item.record.dataset != dataset
                 rank = _Rank.UNUSED_OWN if is_unused else _Rank.OWN
             ranks[file] = min(ranks.get(file, (rank, file.is_main)), (rank, file.is_main))
-    limit_bytes -= sum(file.record.byte_count - file.evictable_bytes for file in ranks)
+    limit_bytes -= sum(file.total_bytes - file.evictable_bytes for file in ranks)
     for (rank, _), group in groupby(sorted(ranks, key=ranks.__getitem__), ranks.__getitem__):
         files = sorted(group, key=lambda file: (-file.evictable_bytes, file.record.checksum))
         remaining_bytes = sum(file.evictable_bytes for file in files)
