@@ -119,6 +119,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Packed segments: their format and their builder](packed-segments.md) | Current |
 | [The life of a segment in a worker](segment-lifecycle.md) | Current, except for what the next entry changes |
 | [Segments beyond the cache, and a worker's peak memory](segment-memory.md) | Current |
+| [One account for a worker's memory](worker-memory.md) | Current |
 | [What a night costs a worker](night-cost.md) | Current |
 | [Fewer caches, and one store](derived-store.md) | Current |
 | [Row layouts](row-layouts.md) | Superseded by [Packed segments](packed-segments.md) |
@@ -224,6 +225,7 @@ replaced by a statement of the user.
 | [Jobs and their faults](bugs/jobs) | Current, except where [The check for a forgotten commit, and hidden files](submission-check.md) replaces them |
 | [Commands, access and monitoring](bugs/operations) | Current, except where [Commits of explicit deliveries](explicit-commits.md) replaces them |
 | [Segments and the fused kernel](bugs/segments) | Current |
+| [A worker's memory](bugs/memory) | Current |
 | [Refits and their limits](bugs/refits) | Current, except where [Declared bounds, and the error of a young period](declared-bounds.md) replaces them |
 | [Estimation](bugs/estimation) | Current |
 | [Reports, tables and comparisons](bugs/reviews) | Current |

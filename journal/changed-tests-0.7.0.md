@@ -80,3 +80,6 @@ Holds are no longer part of results:
 - `support/portfolios.py` passes a start as a `SavedFit`, as the product does, and no longer as a whole result. No expectation changed.
 
 ## Memory
+
+- `worker/test_segment_lifecycle.py`, `test_segments_precede_columns_and_may_exceed_the_cache`, and `start_worker` of `worker/test_segment_memory.py`: the cache is now also charged for a segment's
+  Python strings. The expected size is that of the files plus `count_text_bytes`, and `count_resident_bytes` counts the strings too. The comparisons are still exact.
