@@ -28,6 +28,9 @@ def directory(fit_text, tmp_path, monkeypatch):
     monkeypatch.setenv("FEWROUND_CONFIG", str(tmp_path / "cluster.json"))
     files = {"fit.json": fit_text, "model.toml": "formula = 'y ~ x'", "node.toml": CONFIGURATION}
     files |= {"rows.csv": "fuel\ndiesel\n", "cluster.json": "{}", DATABASE_NAME: "records"}
+    files["attached.toml"] = (
+        "formula = 'y ~ x'\ntables.zones.file = 'rows.csv'\nmodels.base = 'fit.json'"
+    )
     for name, text in files.items():
         (tmp_path / name).write_text(text)
     (tmp_path / "link.json").symlink_to("fit.json")
@@ -46,6 +49,12 @@ def directory(fit_text, tmp_path, monkeypatch):
         "predict fit.json rows.csv --output fit.json",
         "fit claims --model model.toml --output model.toml",
         "fit claims --model model.toml --start fit.json --output fit.json",
+        "fit claims --formula y~x --models base=fit.json --output link.json",
+        "fit claims --formula y~x --tables=other=fit.json,zones=rows.csv --output rows.csv",
+        "fit claims --formula y~x --graphs areas=rows.csv --output rows.csv",
+        "fit claims --model attached.toml --output rows.csv",
+        "fit claims --model attached.toml --output fit.json",
+        "describe claims --model attached.toml --output rows.csv",
         "show job --output cluster.json",
         "store backup node.toml --config node.toml",
         f"store backup {DATABASE_NAME} --config node.toml",

@@ -11,6 +11,7 @@ from fewround.blocks.path_encoding import decode_path
 from fewround.cli.arguments import UsageError, parse_count, parse_row_count
 from fewround.cli.commit_arguments import add_statement_options, collect_assignments
 from fewround.cli.output import check_output_path, print_document
+from fewround.cli.overwriting import check_distinct_output
 from fewround.client.text import format_count
 from fewround.producer.journal import check_delivery_path, check_journals, write_delivery_file
 from fewround.producer.listing import (
@@ -72,6 +73,7 @@ def run_delivery_create(arguments: Namespace) -> int:
     check_output_path(arguments.output)
     check_journals(directory)
     paths = find_finished_files(directory, selection)
+    check_distinct_output(arguments.output, (str(directory / path) for path in paths))
     check_journals(directory)  # a writer may have begun its renames during the listing
     files = hash_files(directory, paths, may_start_processes=True)
     if not (files or _may_be_empty(header)):

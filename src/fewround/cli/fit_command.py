@@ -16,6 +16,7 @@ from fewround.cli.arguments import (
     parse_finite_number,
 )
 from fewround.cli.output import check_output_path, print_document
+from fewround.cli.overwriting import check_attached_files
 from fewround.client.submissions import create_fit_submission, is_file_name
 
 if TYPE_CHECKING:
@@ -208,10 +209,12 @@ def collect_model(arguments: Namespace) -> dict[str, Any]:
         from fewround.cli.input_files import read_model_file
 
         options = read_model_file(arguments.model, MODEL_PARSERS, model.get("formula", ""))
+        check_attached_files(arguments, options)
         files = {
             x: options.get(x, {}) | model[x] for x in ("graphs", "tables", "models") if x in model
         }
         model = options | model | files
+    check_attached_files(arguments, model)
     if "formula" not in model:
         raise UsageError("the model has no formula: pass --formula, or a --model file that has one")
     return model

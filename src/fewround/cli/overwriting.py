@@ -2,7 +2,7 @@
 
 import os
 from argparse import Namespace
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from fewround.cli.arguments import UsageError
 from fewround.client.settings import find_ca_file
@@ -24,6 +24,16 @@ def check_output_argument(arguments: Namespace, words: list[str]) -> None:
     configurations = [getattr(arguments, "config", None), os.environ.get("FEWROUND_CONFIG")]
     ca_files = map(find_ca_file, filter(None, configurations))
     check_distinct_output(output, [*paths, *configurations, *ca_files])
+
+
+def check_attached_files(arguments: Namespace, model: Mapping[str, object]) -> None:
+    """Refuse an `output` that is one of the files that `model` names as an attachment."""
+    if (output := getattr(arguments, "output", None)) is None:
+        return
+    for key in ("graphs", "tables", "models"):
+        if isinstance(sources := model.get(key), dict):
+            paths = (x["file"] if isinstance(x, dict) else x for x in sources.values())
+            check_distinct_output(output, paths)
 
 
 def check_distinct_output(output: str, inputs: Iterable[str | None]) -> None:

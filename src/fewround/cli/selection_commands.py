@@ -11,6 +11,7 @@ from fewround.cli.arguments import (
 from fewround.cli.fit_command import JOB_OPTIONS, MODEL_OPTIONS, MODEL_PARSERS, Options, add_options
 from fewround.cli.input_files import read_model_file
 from fewround.cli.output import check_output_path
+from fewround.cli.overwriting import check_attached_files
 from fewround.cli.result_arguments import add_result_arguments, load_result
 from fewround.cli.results import print_result
 from fewround.cli.review_commands import run_job
@@ -56,6 +57,7 @@ def run_describe(arguments: Namespace) -> int:
     responses = arguments.response
     settings["response"] = responses[0] if responses and len(responses) == 1 else responses
     model = arguments.model and read_model_file(arguments.model, MODEL_PARSERS)
+    check_attached_files(arguments, model or {})
     submission = create_description(arguments.dataset, arguments.by, model=model, **settings)
     return print_result(run_job(submission, arguments, choose_manifest_form(arguments)), arguments)
 
