@@ -7,13 +7,13 @@ import numpy as np
 from msgspec.structs import replace
 from scipy.linalg import block_diag
 
+from fewround.model.design.claim_roles import check_product_roles
 from fewround.model.design.design import Design
 from fewround.model.design.saved import load_model
 from fewround.programs.review.merged_designs import add_offsets, merge_terms
 from fewround.programs.review.pure_premium import check_links
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.results import FitResult
-from fewround.results.product_order import check_severity_offset
 
 
 def multiply_fits(frequency: FitResult, severity: FitResult) -> FitResult:
@@ -23,7 +23,7 @@ def multiply_fits(frequency: FitResult, severity: FitResult) -> FitResult:
     """
     first, second = (_remove_term_options(load_model(fit)[0]) for fit in (frequency, severity))
     check_links(first, second)
-    check_severity_offset(first, second)
+    check_product_roles(first, second)
     taken = {item.name: item.expression for item in first.variables}
     variables = (
         x if taken.get(x.name, x.expression) == x.expression else replace(x, name=_rename(x.name))

@@ -3,63 +3,93 @@
 import math
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, iterate_nodes, list_columns, list_summands
+from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
+from fewround.model.design.claim_roles import (
+    find_exposure_columns,
+    find_outcome_columns,
+    find_prediction_exposure,
+)
 from fewround.model.design.design import Design, Input
 from fewround.model.design.predictions import load_component
 
 
 def check_unit_exposure(name: str, design: Design) -> None:
     """Refuse `exposure=1` for a component whose exposure may be in its offset."""
-    if not design.roles.exposure and _list_exposures(design):
+    if not design.roles.exposure and (columns := find_exposure_columns(design)):
         message = (
-            f"The model {name} has no `exposure`, but the logarithm of a column in its offset."
-            f" Write predict({name}), and divide it by that column if it is an exposure."
+            f"The model {name} has no `exposure`, but one may be in its offset, which reads"
+            f" {', '.join(sorted(columns))}. Write predict({name}), with that offset, or fit {name}"
+            " with `exposure` instead of the offset."
         )
         raise RefusalError("invalid_model", message, [name])
 
 
-def _list_exposures(design: Design) -> list[Expression]:
-    """Return the exposure, or else each column whose logarithm is a summand of the offset."""
-    if exposure := design.roles.exposure:
-        return [exposure.expression]
-    summands = list_summands(design.roles.offset.expression) if design.roles.offset else []
-    arguments = (summand.arguments[0] for summand in summands if summand.operator == "log")
-    return [argument for argument in arguments if argument.operator == "column"]
-
-
-def check_outcomes_are_unused(nodes: list[Expression]) -> None:
+def check_outcomes_are_unused(expression: Expression) -> None:
     """Refuse a severity whose exposure is the claim count, beside the model of that count."""
-    designs = {node.constants[:2]: load_component(node)[0] for node in nodes}
-    responses = {
-        x.roles.response.expression: key[0] for key, x in designs.items() if x.roles.response
-    }
-    for (name, _), design in designs.items():
-        for exposure in responses.keys() & _list_exposures(design):
-            count = ", ".join(list_columns(exposure))
-            message = (
-                f"predict({name}) is multiplied by {count}, which the model {responses[exposure]}"
-                f" predicts. For the cost of one claim, write predict({name}, exposure=1), and fit"
-                f" {name} with {count} as its `exposure` or `weights`."
-            )
-            raise RefusalError("invalid_model", message, [str(name)])
+    nodes = _list_predictions(expression)
+    outcomes = {node.constants[0]: find_outcome_columns(load_component(node)[0]) for node in nodes}
+    for node in nodes:
+        for other, columns in outcomes.items():
+            if counts := columns & find_prediction_exposure(node):
+                raise _create_severity_refusal(node, counts, f"which the model {other} predicts")
+
+
+def check_products(expression: Expression) -> None:
+    """Refuse a product of predictions that has two exposures, or the exposure of a severity."""
+    if len(nodes := list(dict.fromkeys(_list_predictions(expression)))) < 2:
+        return
+    exposures = {node: columns for node in nodes if (columns := find_prediction_exposure(node))}
+    degree = _compute_degree(expression, set[str]().union(*exposures.values()))
+    is_product = expression.operator in ("multiply", "divide")
+    has_frequency = not all(map(_is_severity, nodes))
+    for node in sorted(exposures, key=_is_severity)[::-1] if is_product else ():
+        is_total = _is_severity(node) and _compute_degree(expression, exposures[node]) != 0
+        if degree > 1 or (is_total and has_frequency):
+            cause = "which may be the claim count that another model of the product predicts"
+            raise _create_severity_refusal(node, exposures[node], cause)
+    if math.isnan(degree) or not is_product:
+        for argument in expression.arguments:
+            check_products(argument)
+
+
+def _list_predictions(expression: Expression) -> list[Expression]:
+    return [node for node in iterate_nodes([expression]) if node.operator == "predict"]
+
+
+def _is_severity(node: Expression) -> bool:
+    return load_component(node)[0].specification.family == "gamma"
+
+
+def _create_severity_refusal(node: Expression, columns: set[str], cause: str) -> RefusalError:
+    name = str(node.constants[0])
+    message = (
+        f"predict({name}) is multiplied by {', '.join(sorted(columns))}, {cause}. For the cost of"
+        f" one claim, write predict({name}, exposure=1), and fit {name} with the claim count as its"
+        " `exposure`, or with a response such as I(amount / claims)."
+    )
+    return RefusalError("invalid_model", message, [name])
 
 
 def check_exposure_is_not_predicted(exposure: Input | None, offset: Input | None) -> None:
-    """Refuse an offset with a prediction that has the model's own exposure, unless it cancels."""
+    """Refuse an `exposure` beside an offset whose predictions have one too, unless it cancels."""
     if exposure is None or offset is None:
         return
     own = set(list_columns(exposure.expression))
-    if _compute_log_degree(offset.expression, own) == 0:
-        return
-    for node in (x for x in iterate_nodes([offset.expression]) if x.operator == "predict"):
+    for node in _list_predictions(offset.expression):
         design, name = load_component(node)[0], node.constants[0]
-        if own.intersection(list_columns(*_list_exposures(design))):
-            remedy = (
-                f"Write predict({name}, exposure=1), or omit" if design.roles.exposure else "Omit"
-            )
+        columns = find_prediction_exposure(node)
+        is_proportional = columns & own or (columns and design.specification.link == "log")
+        if is_proportional and _compute_log_degree(offset.expression, own | columns) != 0:
+            remedy = f"Write predict({name}, exposure=1), or omit `exposure`."
+            if not design.roles.exposure:
+                remedy = (
+                    f"Omit `exposure`, and add log({exposure.name}) to the offset only if that of"
+                    f" {name} has no exposure."
+                )
             message = (
                 f"The exposure {exposure.name} already enters as the offset log({exposure.name}),"
-                f" and predict({name}) adds it a second time. {remedy} `exposure`."
+                f" and predict({name}) adds it a second time through {', '.join(sorted(columns))}."
+                f" {remedy}"
             )
             raise RefusalError("invalid_model", message, ["exposure", "offset"])
 
@@ -67,7 +97,7 @@ def check_exposure_is_not_predicted(exposure: Input | None, offset: Input | None
 def _compute_degree(node: Expression, exposures: set[str]) -> float:
     """Return the power of the columns `exposures` to which `node` is proportional, or else NaN."""
     if node.operator == "predict":
-        return float(bool(exposures & {*list_columns(*_list_exposures(load_component(node)[0]))}))
+        return float(bool(exposures & find_prediction_exposure(node)))
     if node.operator == "column":
         return float(node.constants[0] in exposures)
     degrees = [_compute_degree(argument, exposures) for argument in node.arguments]

@@ -7,13 +7,13 @@ from fewround.expressions.lookup_tables import summarize_table
 from fewround.expressions.nodes import (
     Expression,
     create_column,
-    iterate_nodes,
 )
 from fewround.model.design.encoding import create_scoring_design
 from fewround.model.design.predictions import load_component, read_component
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.formula.predicted_exposures import (
     check_outcomes_are_unused,
+    check_products,
     check_unit_exposure,
 )
 from fewround.protocol.specification import ModelSpecification
@@ -31,7 +31,8 @@ def bind_references(expression: Expression, scope: ModelSpecification | None) ->
         return node
 
     bound = bind_node(expression)
-    check_outcomes_are_unused([x for x in iterate_nodes([bound]) if x.operator == "predict"])
+    check_outcomes_are_unused(bound)
+    check_products(bound)
     return bound
 
 

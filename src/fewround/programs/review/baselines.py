@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fewround.errors import RefusalError
 from fewround.expressions.conditions import are_disjoint, split_conjunction
 from fewround.expressions.nodes import list_columns, list_summands
+from fewround.model.design.claim_roles import is_same_input
 from fewround.model.design.column_types import copy_column_types
 from fewround.model.design.design import Design, Input, Roles, Variable, create_unscaled_variable
 from fewround.model.formula.parser import parse_where
@@ -18,11 +19,7 @@ from fewround.programs.review.merged_designs import (
     merge_terms,
 )
 from fewround.programs.review.metrics import EvaluatedModel
-from fewround.programs.review.premium_roles import (
-    is_same_input,
-    match_logarithms,
-    parse_declared_role,
-)
+from fewround.programs.review.premium_roles import match_logarithms, parse_declared_role
 from fewround.protocol.exchange import Steps
 from fewround.protocol.impact import BaselineUnit
 

@@ -12,7 +12,7 @@ from fewround.expressions.nodes import (
     list_summands,
     resolve_alternatives,
 )
-from fewround.expressions.source_text import find_source_text
+from fewround.model.design.claim_roles import is_same_input, split_response
 from fewround.model.design.design import Design, Input, Roles
 from fewround.model.formula.parser import parse_role
 from fewround.programs.binding.column_statistics import profile_inputs
@@ -45,7 +45,7 @@ def complete_roles(
     frequency: Design, severity: Design, amount: Input | None, count: Input | None
 ) -> tuple[Input, Input]:
     """Return `amount` and `count`, with the default of each that is None, or refuse the models."""
-    roles, (numerator, divisor) = frequency.roles, _split_response(frequency)
+    roles, (numerator, divisor) = frequency.roles, split_response(frequency)
     if count is None:
         candidates = filter(None, (roles.response, None if roles.exposure else numerator))
         count = next((item for item in candidates if _find_amount(severity, item)), None)
@@ -65,7 +65,7 @@ def complete_roles(
 
 def _find_amount(severity: Design, count: Input) -> Input | None:
     """Return A if `severity` is a model of `I(A / count)`, or of A with the exposure `count`."""
-    roles, (numerator, divisor) = severity.roles, _split_response(severity)
+    roles, (numerator, divisor) = severity.roles, split_response(severity)
     if is_same_input(divisor, count):
         return None if roles.exposure else numerator
     summands = list_summands(roles.offset.expression) if roles.offset else []
@@ -84,7 +84,7 @@ def convert_frequency_roles(
     or else its weights, as the exposure.
     """
     response, weights = roles.response, roles.weights
-    numerator, divisor = _split_response(frequency)
+    numerator, divisor = split_response(frequency)
     assert response is not None
     if roles.exposure or is_same_input(response, count):
         return roles
@@ -128,7 +128,7 @@ def remove_claim_count(
             " --claim-count. Otherwise, give the severity model the claim count as its exposure."
         )
         raise RefusalError("invalid_model", message, ["severity"])
-    if offset is None or is_same_input(_split_response(severity)[1], count):
+    if offset is None or is_same_input(split_response(severity)[1], count):
         return offset
     summands = list_summands(offset.expression)
     for own_count in filter(None, (count, severity.roles.weights)):
@@ -213,23 +213,3 @@ def match_logarithms(
     )
     pairs = zip(logarithms, match_counts, strict=True)
     return [item for item, match_count in pairs if match_count == claim_row_count]
-
-
-def _split_response(design: Design) -> tuple[Input | None, Input | None]:
-    """Return the numerator and the divisor of the response, or None twice if it is no quotient."""
-    response = design.roles.response
-    if response is None or response.expression.operator != "divide":
-        return None, None
-    text = (design.specification.terms or {}).get(response.name, response.name)
-    numerator, divisor = (
-        Input(find_source_text(text, item) or text, item) for item in response.expression.arguments
-    )
-    return numerator, divisor
-
-
-def is_same_input(first: Input | None, second: Input) -> bool:
-    """Return whether two inputs have one expression. A column's second constant is only a hint."""
-    if first is None or first.expression.operator != "column":
-        return first is not None and first.expression == second.expression
-    own, other = first.expression, second.expression
-    return other.operator == "column" and own.constants[0] == other.constants[0]

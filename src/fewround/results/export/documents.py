@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
+from fewround.model.design.claim_roles import check_product_roles
 from fewround.model.design.design import Design
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray, Label
@@ -17,7 +18,6 @@ from fewround.results.export.sql_tariffs import translate_tariff
 from fewround.results.export.sql_text import Query, format_comment, format_name
 from fewround.results.export.tariff import Tariff, create_tariffs
 from fewround.results.export.workbook import render_workbook
-from fewround.results.product_order import check_product_order
 
 EXPORT_FORMATS = {  # with their media types
     "sql": "application/sql",
@@ -122,5 +122,5 @@ def _load_models(fits: Sequence[FitResult]) -> list[tuple[Design, FloatArray]]:
     """Each fit after the first is scored for one unit of exposure, as a severity is."""
     first, *others = map(load_model, fits)
     for design, _ in others:
-        check_product_order(first[0], design)
+        check_product_roles(first[0], design)
     return [first, *((replace(x, roles=replace(x.roles, exposure=None)), y) for x, y in others)]

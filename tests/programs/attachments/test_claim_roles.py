@@ -1,0 +1,88 @@
+"""A combination of fits counts each exposure and each claim count once, or is refused."""
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import fewround
+from fewround import RefusalError
+
+
+def create_rows(row_count=2000):
+    generator = np.random.default_rng(0)
+    rows = pd.DataFrame({"cover": generator.choice(["basic", "full"], row_count)})
+    rows["days"] = generator.integers(30, 366, row_count)
+    rows["years"], rows["value"] = rows.days / 365, generator.uniform(1, 3, row_count)
+    rows["claims"] = rows["paid"] = generator.poisson(2 * rows.years)
+    rows["amount"] = generator.gamma(rows.claims, 100 * rows.value)
+    return rows.assign(log_years=np.log(rows.years), log_claims=np.log(rows.claims.clip(lower=1)))
+
+
+ROWS = create_rows()
+RELATIVITY = "lookup(cover, {'basic': 1, 'full': 1.2})"
+FREQUENCIES = [
+    ("claims", {"exposure": "years"}),
+    ("minimum(claims, 4)", {"offset": "log(days / 365)"}),
+    ("I(claims / years)", {"weights": "years"}),
+]
+TOTALS = [
+    ("amount", {"offset": "log_claims"}),
+    ("amount", {"offset": "log(paid)", "weights": "paid"}),
+    ("amount", {"exposure": "value"}),
+]
+MEAN_COSTS = [
+    ("I(amount / claims)", {"weights": "claims", "offset": "log(value)"}),
+    ("I(minimum(amount / paid, 900))", {"weights": "paid", "offset": "log(value)"}),
+    ("I(amount / 1)", {"offset": "log(value)"}),
+    ("amount", {"offset": f"log({RELATIVITY})"}),
+]
+
+
+def fit_frequency(response, options):
+    return fewround.fit(ROWS, f"{response} ~ cover", **options)
+
+
+def fit_severity(response, options, terms="cover"):
+    formula = f"{response} ~ {terms}"
+    return fewround.fit(ROWS, formula, family="gamma", where="claims > 0", **options)
+
+
+@pytest.mark.parametrize(
+    "offset", ["log(days / 365)", "log_years", f"log(years * {RELATIVITY})", "log(predict(base))"]
+)
+def test_exposure_in_an_offset_is_never_counted_twice(offset):
+    models = {"base": fit_frequency(*FREQUENCIES[0])} if "base" in offset else None
+    models = {"current": fit_frequency("claims", {"offset": offset, "models": models})}
+    for call, cause in [("current, exposure=1", "has no `exposure`"), ("current", "second time")]:
+        options = {"exposure": "days / 365", "offset": f"log(predict({call}))"}
+        with pytest.raises(RefusalError, match=cause):
+            fewround.fit(ROWS, "claims ~ 1", models=models, **options)
+    fit = fewround.fit(ROWS, "claims ~ 1", offset="log(predict(current))", models=models)
+    np.testing.assert_allclose(fit.predict(ROWS), models["current"].predict(ROWS), 1e-3)
+
+
+@pytest.mark.parametrize("frequency", FREQUENCIES, ids=lambda item: item[0])
+def test_product_with_an_observed_count_is_refused(frequency):
+    frequency = fit_frequency(*frequency)
+    for severity in [fit_severity(*item) for item in TOTALS]:
+        with pytest.raises(RefusalError, match="cost of one claim"):
+            frequency.render_sql(severity)
+        with pytest.raises(RefusalError, match="cost of one claim"):
+            frequency.get_rating_tables(severity=severity)
+    for item in [*TOTALS, ("amount", {"exposure": "claims"})]:
+        models = {"count": frequency, "cost": fit_severity(*item)}
+        with pytest.raises(RefusalError, match=r"predict\(cost, exposure=1\)"):
+            fewround.fit(ROWS, "I(predict(count) * predict(cost)) ~ cover", models=models)
+    with pytest.raises(RefusalError, match="unknown when a premium is predicted"):
+        frequency.render_sql(fit_severity("amount", {}, "log(claims)"))
+
+
+@pytest.mark.parametrize("frequency", FREQUENCIES, ids=lambda item: item[0])
+def test_product_with_the_cost_of_one_claim_is_accepted(frequency):
+    frequency = fit_frequency(*frequency)
+    for severity in [fit_severity(*item) for item in MEAN_COSTS]:
+        assert "claims" not in frequency.render_sql(severity).partition("SELECT")[2]
+        models = {"count": frequency, "cost": severity}
+        tariff = fewround.fit(ROWS, "I(predict(count) * predict(cost)) ~ cover", models=models)
+        expected = (frequency.predict(ROWS) * severity.predict(ROWS)).sum()
+        assert tariff.predict(ROWS).sum() == pytest.approx(expected, 1e-3)
