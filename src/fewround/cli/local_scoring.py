@@ -79,8 +79,7 @@ def score_file(arguments: Namespace) -> int:
 def print_summary(
     arguments: Namespace, row_count: int, blank_row_count: int, scorer: Scorer
 ) -> None:
-    fallback_row_counts, extrapolation = dict(scorer.fallback_row_counts), scorer.extrapolation
-    path = arguments.output
+    path, coverage = arguments.output, scorer.coverage
     lines = [
         f"Wrote {format_count(row_count, 'row')} with the column {arguments.column!r} to {path}."
     ]
@@ -89,9 +88,10 @@ def print_summary(
         "path": path,
         "row_count": row_count,
         "blank_row_count": blank_row_count,
-        "fallback_row_counts": fallback_row_counts,
-        "extrapolated_row_count": extrapolation.row_count,
-        "extrapolated_row_counts": dict(extrapolation.row_counts),
+        "fallback_row_counts": dict(coverage.count_rows("fallback")),
+        "default_row_counts": dict(coverage.count_rows("default")),
+        "extrapolated_row_count": coverage.extrapolated_row_count,
+        "extrapolated_row_counts": dict(+coverage.count_rows("extrapolation")),
     }
     print_document(document, "\n".join(lines), arguments.json)
 

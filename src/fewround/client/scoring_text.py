@@ -21,6 +21,7 @@ def format_scoring(result: ScoringResult) -> str:
         lines.append(f"--json also lists the other {count:,} workers.")
     for counts, cause in (
         (result.fallback_row_counts, "used the fallback, the latest period or the average level"),
+        (result.default_row_counts, "with an unlisted key used the default"),
         (result.extrapolated_row_counts, "outside the fitted range"),
     ):
         lines += [f"{x}: {n:,} {'row' if n == 1 else 'rows'} {cause}." for x, n in counts.items()]

@@ -1,6 +1,5 @@
 """The search for a row's key among those of a `lookup()`."""
 
-import re
 from collections.abc import Callable, Iterator, Sequence
 from itertools import repeat
 from typing import Any
@@ -9,11 +8,10 @@ import numpy as np
 
 from fewround.columns.row_loops import gather_entries
 from fewround.expressions.operands import Array
+from fewround.expressions.spreadsheet_forms import list_original_texts
 from fewround.properties import cached_property
 from fewround.protocol.aggregate import Label
 
-GROUPED_INTEGER = re.compile("[1-9][0-9]{0,2}(?:[.,' \xa0\u202f][0-9]{3})+")
-_FORMATTED_INTEGER = re.compile(f"([0-9]+)[.,]0{{1,2}}|{GROUPED_INTEGER.pattern}")
 _MAXIMUM_DENSE_RANGE = 2**24  # of integer keys that index an array
 _MAXIMUM_DENSE_RATIO = 256  # of that range to their number
 
@@ -90,7 +88,7 @@ class KeyIndex:
 
     @cached_property
     def _keys_by_spelling(self) -> dict[str, str]:
-        keys = (key for key in self.keys.tolist() if not (key[:1].isalpha() and key[-1].isalnum()))
+        keys = self.keys.tolist()
         return {text: key for key in keys for text in list_key_spellings(key) if text != key}
 
 
@@ -103,9 +101,8 @@ def _sort_hashes(texts: Array) -> tuple[Array, Array]:
 
 def list_key_spellings(key: str) -> tuple[str, ...]:
     """Return the texts, without leading zeros and outer spaces, that may have become `key`."""
-    if found := _FORMATTED_INTEGER.fullmatch(plain := _spell_plainly(key)):
-        return plain, found[1] or re.sub("[^0-9]", "", plain)
-    return (plain,)
+    plain = _spell_plainly(key)
+    return (plain, *map(_spell_plainly, list_original_texts(plain)))
 
 
 def _spell_plainly(text: str) -> str:

@@ -23,16 +23,17 @@ from fewround.columns.operations import (
     index_column,
 )
 from fewround.errors import abbreviate_names
-from fewround.expressions.key_index import GROUPED_INTEGER, KeyIndex
+from fewround.expressions.key_index import KeyIndex
 from fewround.expressions.label_operators import convert_keys, list_labels
 from fewround.expressions.lookup_tables import read_column
-from fewround.expressions.nodes import Expression
+from fewround.expressions.nodes import ONE, Expression, create_constant
 from fewround.expressions.operands import (
     Array,
     EvaluationError,
     require_exact_values,
     store_booleans,
 )
+from fewround.expressions.spreadsheet_forms import GROUPED_INTEGER
 from fewround.expressions.table_encoding import TableColumn
 from fewround.expressions.times import convert_to_local_times, parse_time
 from fewround.limits import MAXIMUM_KEY_COUNT
@@ -75,6 +76,14 @@ def create_key_test(node: Expression) -> Expression:
     """Return a `table_lookup` without a column, which gives one of the first two `KEY_STATES`."""
     _, name, _, digest = node.constants
     return Expression(node.operator, node.arguments, (KEY_STATES[1], name, None, digest))
+
+
+def create_default_test(node: Expression) -> Expression:
+    """Return the condition that a row takes the default of the lookup `node`."""
+    if node.operator == "table_lookup":
+        return Expression("equal", (create_key_test(node), create_constant(KEY_STATES[1])))
+    pairs = itertools.chain.from_iterable((key, 0) for key in node.constants[1::2])
+    return Expression("equal", (Expression("lookup", node.arguments, (1, *pairs)), ONE))
 
 
 def list_lookup_pairs(

@@ -4,15 +4,13 @@ from collections import Counter
 from functools import reduce
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fewround.columns.operations import get_float_values, get_range
 from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.operands import EvaluationError
 from fewround.expressions.operators import OPERATORS, Operator
 from fewround.lru import LruCache
 from fewround.model.average_levels import add_average_level, find_open_factors
-from fewround.model.design.design import Design, EncodedBatch, Variable
+from fewround.model.design.design import Design, EncodedBatch
 from fewround.model.design.design_matrix import compute_predictor, tabulate_term
 from fewround.model.design.encoding import Encoder, create_scoring_design, slice_batch
 from fewround.model.design.predictions import load_component
@@ -20,8 +18,6 @@ from fewround.model.design.saved import convert_to_working
 from fewround.model.families.families import get_family
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.rows import Batch, Column
-
-_ROUNDING = 1e-7  # relative; a limit that was stored as float32 is still within the range
 
 
 def tabulate_effects(design: Design, coefficients: FloatArray) -> tuple[Design, list[FloatArray]]:
@@ -35,20 +31,13 @@ class Predictor:
     """The model's filter, response and weights are unused."""
 
     def __init__(self, design: Design, coefficients: FloatArray) -> None:
-        self.open_indices = find_open_factors(design)
         self._extended, self._effects = tabulate_effects(design, coefficients)
-        self.fallback_row_counts = Counter(  # of all the batches so far
-            {
-                factor.name: 0
-                for factor in self._extended.factors
-                if factor.fallback_index is not None
-            }
-        )
+        self.fallback_row_counts = Counter[str]()  # of all the batches so far
         self.design = create_scoring_design(design)
         self.encoder = Encoder(
             self.design,
             fallback_row_counts=self.fallback_row_counts,
-            open_indices=self.open_indices,
+            open_indices=find_open_factors(design),
         )
 
     def compute_means(self, batch: EncodedBatch) -> FloatArray:
@@ -56,39 +45,6 @@ class Predictor:
         with np.errstate(over="ignore", invalid="ignore"):
             predictor = compute_predictor(self._extended, self._effects, batch)
             return np.asarray(get_family(self.design.specification).compute_mean(predictor))
-
-
-class ExtrapolationCounter:
-    """Counts the rows at which a variable of the design is outside its fitted range."""
-
-    def __init__(self, design: Design) -> None:
-        self._variables = design.variables
-        self.row_count = 0
-        self.row_counts = Counter[str]()  # by the columns that a variable reads
-
-    def add_batch(self, batch: EncodedBatch) -> None:
-        masks: dict[str, NDArray[np.bool_]] = {}
-        for variable, column in zip(self._variables, batch.variables, strict=True):
-            if variable.expression.operator == "spline":  # its argument is a variable too
-                continue
-            margin = _ROUNDING * max(abs(variable.minimum), abs(variable.maximum))
-            lower, upper = variable.minimum - margin, variable.maximum + margin
-            minimum, maximum = get_range(column)
-            if minimum < lower or maximum > upper:
-                values = get_float_values(column)
-                name = _name_columns(variable)
-                masks[name] = (values < lower) | (values > upper) | masks.get(name, False)
-        self.row_counts += {name: int(mask.sum()) for name, mask in masks.items()}
-        self.row_count += int(np.logical_or.reduce(list(masks.values())).sum())
-
-
-def list_extrapolated_names(design: Design) -> list[str]:
-    """Return every possible key of `ExtrapolationCounter.row_counts`."""
-    return list(dict.fromkeys(map(_name_columns, design.variables)))
-
-
-def _name_columns(variable: Variable) -> str:
-    return ", ".join(list_columns(variable.expression))
 
 
 _PREDICTORS = LruCache[Expression, Predictor](

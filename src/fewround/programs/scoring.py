@@ -6,12 +6,12 @@ import msgspec
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError, describe_missing_column, suggest_match
+from fewround.model.coverage import CoverageCounter, select_row_counts
 from fewround.model.design.design import Design, Roles
 from fewround.model.design.encoding import create_scoring_design
 from fewround.model.design.saved import add_operand_ranges, load_model
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.formula.parser import parse_where
-from fewround.model.scoring import list_extrapolated_names
 from fewround.passes.review.description import SchemaRequest
 from fewround.passes.scoring.output_columns import (
     NumberTraitsRequest,
@@ -101,8 +101,8 @@ def _create_result(
     columns: list[str],
     outputs: list[WorkerOutput],
 ) -> ScoringResult:
-    fallbacks = zip((x.name for x in design.factors), scores.fallback_row_counts, strict=True)
-    extrapolated = zip(list_extrapolated_names(design), scores.extrapolated_row_counts, strict=True)
+    pairs = zip(CoverageCounter(design).list_entries(), scores.uncovered_row_counts, strict=True)
+    entries = [entry._replace(row_count=int(count)) for entry, count in pairs if count]
     return ScoringResult(
         manifest=create_manifest(Manifest),
         fit_job_id=fit.job_id,
@@ -111,8 +111,9 @@ def _create_result(
         columns=columns,
         row_count=scores.row_count,
         prediction_total=scores.total,
-        fallback_row_counts={name: int(count) for name, count in fallbacks if count},
+        fallback_row_counts=dict(select_row_counts(entries, "fallback")),
+        default_row_counts=dict(select_row_counts(entries, "default")),
         extrapolated_row_count=scores.extrapolated_row_count,
-        extrapolated_row_counts={name: int(count) for name, count in extrapolated if count},
+        extrapolated_row_counts=dict(select_row_counts(entries, "extrapolation")),
         outputs=outputs,
     )

@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from fewround.protocol.results import Count, Record, Result
 
@@ -47,3 +47,4 @@ class ScoringResult(Result, kw_only=True, tag="predict"):
     extrapolated_row_count: Count
     extrapolated_row_counts: dict[str, Count]
     outputs: list[WorkerOutput]
+    default_row_counts: dict[str, Count] = field(default_factory=dict)  # not counted before 0.7.0

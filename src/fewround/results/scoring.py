@@ -13,12 +13,12 @@ from fewround.columns.definitions import parse_declarations
 from fewround.columns.logical_types import ISO_TIME
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression
+from fewround.model.coverage import CoverageCounter
 from fewround.model.design.column_types import adapt_column_types
-from fewround.model.design.design import Factor, Roles
-from fewround.model.design.periods import find_latest_period
+from fewround.model.design.design import Roles
 from fewround.model.design.saved import add_operand_ranges, load_model
 from fewround.model.design.text_labels import is_time_label
-from fewround.model.scoring import ExtrapolationCounter, Predictor
+from fewround.model.scoring import Predictor
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
 from fewround.protocol.rows import Batch, Column
@@ -36,9 +36,7 @@ class Scorer:
         design = replace(design, roles=_declare_input_types(design.roles, column_types or {}))
         self._predictor = predictor = Predictor(design, coefficients)
         self._design, self._encoder = predictor.design, predictor.encoder
-        self._open_indices = predictor.open_indices
-        self.fallback_row_counts = predictor.fallback_row_counts  # of all the tables so far
-        self.extrapolation = ExtrapolationCounter(design)
+        self.coverage = CoverageCounter(predictor.design, predictor.fallback_row_counts)
         self._merged_levels = fit.merged_levels
         self.column_names = self._encoder.column_names
 
@@ -50,9 +48,8 @@ class Scorer:
         columns = {name: self._read_partition(name, text, row_count) for name, text in partitions}
         for name in set(self.column_names) & set(table.column_names):
             columns[name] = convert_column(table[name], table.field(name))
-        batch, errors = self._encoder.encode_batch(
-            Batch("input", 0, row_count, columns, table.column_names)
-        )
+        stored = Batch("input", 0, row_count, columns, table.column_names)
+        batch, errors = self._encoder.encode_batch(stored)
         if errors:
             lines = [
                 f"{error.column} ({error.row_count:,} of {row_count:,} rows): {error.problem}"
@@ -67,14 +64,17 @@ class Scorer:
                 )
             raise RefusalError(errors[0].code, "\n".join(lines), [error.column for error in errors])
         means = self._predictor.compute_means(batch)
-        self.extrapolation.add_batch(batch)
+        self.coverage.add_batch(stored, batch)
         self._check_finite(means)
         return means
 
     def _check_finite(self, means: FloatArray) -> None:
         if indices := np.flatnonzero(~np.isfinite(means)).tolist():
             offset = self._design.roles.offset
-            names = [*self.extrapolation.row_counts, *([offset.name] if offset else [])]
+            names = [
+                *+self.coverage.count_rows("extrapolation"),
+                *([offset.name] if offset else []),
+            ]
             message = (
                 f"The prediction is not finite in {len(indices):,} of {len(means):,} rows, first in"
                 f" row {indices[0] + 1:,}. Check {' and '.join(names) or 'the exposure'} for values"
@@ -90,16 +90,9 @@ class Scorer:
 
     def list_notices(self) -> list[str]:
         """Return a sentence for each column with rows so far that the fit does not cover."""
-        entries = [
-            (factor.name, count, _describe_replacement(factor, index in self._open_indices))
-            for index, factor in enumerate(self._design.factors)
-            if (count := self.fallback_row_counts[factor.name])
-        ]
-        extrapolated = self.extrapolation.row_counts.items()
-        entries += [(name, count, "outside the fitted range") for name, count in extrapolated]
         return [
             f"{name}: {count:,} {'row' if count == 1 else 'rows'} {cause}."
-            for name, count, cause in entries
+            for _, name, count, cause in self.coverage.list_entries()
             if count
         ]
 
@@ -143,14 +136,6 @@ def _declare_input_types(roles: Roles, column_types: Mapping[str, str]) -> Roles
         for name, item in parse_declarations(column_types, column_types).items()
     }
     return adapt_column_types(roles, {name: declared.get(name) for name, _ in roles.column_types})
-
-
-def _describe_replacement(factor: Factor, is_open: bool) -> str:
-    average = "with an unseen level used the average level"
-    if factor.fallback_index is None and (index := find_latest_period(factor)) is not None:
-        later = f"of a later period used the latest period, {factor.levels[index]!r}"
-        return f"{later}, or {average}" if is_open else later
-    return average if is_open else "with an unknown level used the fallback"
 
 
 def _find_date_columns(expression: Expression, is_date: bool) -> set[str]:

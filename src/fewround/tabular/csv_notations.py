@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from fewround.expressions.spreadsheet_forms import list_original_texts
 from fewround.tabular.csv_dates import DATE_PATTERNS, MONTH, MONTH_NAME, YEAR, parse_times
 
 _NUMBER = re.compile(r"[-+]?[0-9]+([.,][0-9]+)?")
@@ -32,8 +33,10 @@ def find_reformatted_labels(texts: Sequence[str], labels: set[str]) -> dict[str,
     for label, values in zip(absent_labels, _parse_values(absent_labels), strict=True):
         for value in values.values():
             candidates[value].append((label, values))
-    texts = [text for text in texts if text not in labels] if candidates else []
-    return {
+    texts, absent = [text for text in texts if text not in labels], set(absent_labels)
+    originals = {text: x for text in texts for x in list_original_texts(text) if x in absent}
+    texts = texts if candidates else []
+    return originals | {
         text: label
         for text, values in zip(texts, _parse_values(texts), strict=True)
         for value in values.values()

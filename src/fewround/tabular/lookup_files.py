@@ -16,6 +16,7 @@ from fewround.columns.logical_types import (
     is_honoured,
 )
 from fewround.errors import RefusalError, suggest_match
+from fewround.expressions.spreadsheet_forms import SCIENTIFIC_NUMBER, SHORT_DATE
 from fewround.expressions.table_encoding import encode_table
 from fewround.limits import MAXIMUM_KEY_COUNT, MAXIMUM_TABLE_FILE_BYTES
 from fewround.protocol.attachments import Attachment, pack_attachment
@@ -31,9 +32,6 @@ from fewround.tabular.table_files import (
 Columns = dict[str, list[Any]]
 
 _SHORT_INTEGER = r"0|-?[1-9]\d{0,17}"
-_SCIENTIFIC = r"\d([.,]\d+)?E[-+]\d{2,3}"
-_MONTH = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"
-_SHORT_DATE = rf"\d\d?-{_MONTH}|{_MONTH}-\d\d"
 _OPTION = re.compile(r"--(encoding|delimiter|decimal|skip-lines|text|number|keep-label)\b")
 
 
@@ -157,8 +155,10 @@ def _read_csv(path: Path, source: TableFile) -> pa.Table:
 
 def _check_keys_are_unconverted(name: str, keys: pa.ChunkedArray) -> None:
     """A spreadsheet turns the code 1E5 into 1.00E+05, and 1-2 into 2-Jan."""
-    converted = keys.filter(pc.match_substring_regex(keys, f"^(?:{_SCIENTIFIC}|{_SHORT_DATE})$"))
-    if len(converted) and not has_only_matches(keys, _SHORT_DATE):
+    converted = keys.filter(
+        pc.match_substring_regex(keys, f"^(?:{SCIENTIFIC_NUMBER}|{SHORT_DATE})$")
+    )
+    if len(converted) and not has_only_matches(keys, SHORT_DATE):
         raise ValueError(
             f"a spreadsheet has probably made the key {converted[0].as_py()!r} from a code. Restore"
             f" the codes of {name!r} or, if the rows have this text too, pass --text {name!r}."

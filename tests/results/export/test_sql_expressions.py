@@ -84,7 +84,7 @@ EXPRESSIONS = [
     "(cut(x, [-inf, 1.5, 2.5, inf], right=False) >= '[1.5, 2.5)') + 0",
     "(cut(age, [18, 25, 90], include_lowest=True) == '[18, 25]') + 0",
     "(group(area, {'N': ['A', 'B']}) in ['N', 'E']) + 0",
-    *("hash(id)", "hash(n, seed=3) % 10", "hash(is_new)"),
+    *("hash(id)", "hash(n, seed=3) % 10", "hash(is_new)", "hash(fillna(n, 1))"),
 ]
 
 
@@ -153,7 +153,7 @@ def test_ambiguous_column_type_gets_null(expression, column, check_query):
 @pytest.mark.parametrize(
     ("expression", "cause"),
     [
-        ("hash(area) % 2", "only for whole numbers"),
+        ("hash(area) % 2", "only for numbers"),
         ("(month < '2024') + 0", "period"),
         ("quoted_at - logged_at", "give both columns a zone"),
     ],

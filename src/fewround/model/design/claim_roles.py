@@ -125,8 +125,9 @@ def check_product_roles(frequency: Design, severity: Design) -> None:
             " the product would count twice."
         )
         raise _create_refusal(f"{problem} {_SEVERITY_REMEDY}", item)
-    for predictor in (*severity.factors, *severity.variables):
-        if _reads_columns(item := Input(predictor.name, predictor.expression), counts):
+    predictors = [Input(x.name, x.expression) for x in severity.factors]
+    for item in (*predictors, *(Input(x.name, x.expression) for x in severity.variables)):
+        if _reads_columns(item, counts):
             message = (
                 f"The severity model's term {item.name} reads the response of the frequency model,"
                 " which is unknown when a premium is predicted. Remove it from the model."

@@ -1,6 +1,7 @@
 """The labels of a graph of neighbours, in the type and the form of a factor's levels."""
 
 import re
+import unicodedata
 from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
@@ -46,6 +47,11 @@ def list_graph_labels(graph: Graph, levels: Sequence[Label]) -> list[Label]:
     return [matches[label] for label in labels]
 
 
+def _list_spellings(text: str) -> list[str]:
+    plain = unicodedata.normalize("NFKC", text)
+    return [item.casefold().rstrip(".") for item in list_key_spellings(plain)]
+
+
 def describe_damaged_label(labels: Collection[Label], levels: Collection[Label]) -> str | None:
     """Return the problem of a graph's label that is none of `levels`, and seems to be no area.
 
@@ -53,17 +59,19 @@ def describe_damaged_label(labels: Collection[Label], levels: Collection[Label])
     """
     texts = sorted(label for label in labels if isinstance(label, str))
     by_spelling: dict[str, list[str]] = {}
-    for text in texts:
-        by_spelling.setdefault(list_key_spellings(text)[-1], []).append(text)
+    for text in dict.fromkeys([*texts, *(level for level in levels if isinstance(level, str))]):
+        for spelling in _list_spellings(text):
+            by_spelling.setdefault(spelling, []).append(text)
     for text in (text for text in texts if text not in levels):
         if text.strip().lower() in _NULL_MARKERS:
             return (
                 f"{text!r}, which stands for null. Pair a label without a neighbour with itself, or"
                 " rename this one if it is an area."
             )
-        if others := [item for item in by_spelling[list_key_spellings(text)[-1]] if item != text]:
+        similar = (item for spelling in _list_spellings(text) for item in by_spelling[spelling])
+        if others := [item for item in similar if item != text]:
             return (
-                f"both {text!r} and {others[0]!r}, which differ only in leading zeros, spaces or"
-                " the format of a number. Spell every label as the rows do."
+                f"both {text!r} and {others[0]!r}, which differ only in leading zeros, spaces, case"
+                " or the format of a number or a date. Spell every label as the rows do."
             )
     return None

@@ -10,10 +10,11 @@ import numpy as np
 import pyarrow as pa
 
 from fewround.columns.operations import select_rows
+from fewround.model.coverage import CoverageCounter
 from fewround.model.design.design import Design, Roles
 from fewround.model.design.encoding import slice_batch
 from fewround.model.design.selection import ColumnPlan, Selection
-from fewround.model.scoring import ExtrapolationCounter, Predictor, list_extrapolated_names
+from fewround.model.scoring import Predictor
 from fewround.passes.contract import ColumnRequest
 from fewround.passes.scoring.output_columns import OutputColumn, create_float_array
 from fewround.passes.scoring.part_writer import PartWriter
@@ -36,8 +37,7 @@ class OutputWriteError(Exception):
 
 @dataclass(slots=True)
 class Scores:
-    fallback_row_counts: FloatArray  # by factor
-    extrapolated_row_counts: FloatArray  # by entry of `list_extrapolated_names`
+    uncovered_row_counts: FloatArray  # by entry of `CoverageCounter.list_entries`
     extrapolated_row_count: int = 0
     row_count: int = 0
     total: float = 0.0
@@ -69,8 +69,7 @@ class ScoresRequest(ColumnRequest[Scores], frozen=True):
         return False
 
     def create_result(self) -> Scores:
-        sizes = len(self.design.factors), len(list_extrapolated_names(self.design))
-        return Scores(np.zeros(sizes[0]), np.zeros(sizes[1]))
+        return Scores(np.zeros(len(CoverageCounter(self.design).list_entries())))
 
     def list_columns(self) -> list[str]:
         names = ColumnPlan(self.design.roles, list_expressions(self.design)).names
@@ -113,7 +112,7 @@ class _BatchScorer:
     def __init__(self, request: ScoresRequest, result: Scores, writer: PartWriter) -> None:
         self._request, self._result, self._writer = request, result, writer
         self._predictor = Predictor(request.design, request.coefficients)
-        self._extrapolation = ExtrapolationCounter(request.design)
+        self._coverage = CoverageCounter(request.design, self._predictor.fallback_row_counts)
         self._plan = ColumnPlan(request.selection, ())
 
     def add_batch(self, batch: Batch) -> None:
@@ -139,7 +138,7 @@ class _BatchScorer:
                 errors.append(DataError("invalid_value", "", _NOT_FINITE, part.block_id, count))
             if errors or binary_names:
                 continue
-            self._extrapolation.add_batch(rows)
+            self._coverage.add_batch(part, rows)
             arrays = [column.create_array(part) for column in self._request.columns]
             with _convert_write_errors():
                 self._writer.add_rows([*arrays, create_float_array(means)])
@@ -147,11 +146,8 @@ class _BatchScorer:
             self._result.total += float(means.sum())
 
     def record_counts(self) -> None:
-        design, result, counts = self._request.design, self._result, self._extrapolation.row_counts
-        fallbacks = self._predictor.fallback_row_counts
-        result.fallback_row_counts[:] = [fallbacks[factor.name] for factor in design.factors]
-        result.extrapolated_row_counts[:] = [counts[x] for x in list_extrapolated_names(design)]
-        result.extrapolated_row_count = self._extrapolation.row_count
+        self._result.uncovered_row_counts[:] = [x.row_count for x in self._coverage.list_entries()]
+        self._result.extrapolated_row_count = self._coverage.extrapolated_row_count
 
 
 @contextmanager

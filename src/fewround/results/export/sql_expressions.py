@@ -3,7 +3,7 @@
 import functools
 import itertools
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -17,6 +17,7 @@ from fewround.expressions.splines import get_pieces
 from fewround.protocol.aggregate import Label
 from fewround.protocol.schema import ColumnType
 from fewround.results.export.sql_arithmetic import ARITHMETIC_OPERATORS, translate_arithmetic
+from fewround.results.export.sql_columns import read_column
 from fewround.results.export.sql_comparisons import (
     COMPARISON_SYMBOLS,
     align_times,
@@ -51,22 +52,27 @@ from fewround.results.export.sql_values import (
     format_microseconds,
     map_labels,
     prepare_comparison,
-    read_column,
 )
+
+_SPACES = "".join(filter(str.isspace, map(chr, range(0x3001))))  # all that `str.strip` removes
 
 
 class Translator:
-    """Translates the expressions of one model, whose columns have `column_types`."""
+    """Translates the expressions of one model, whose columns have `column_types`.
+
+    The table may have dates or local times in place of the text of `time_label_names`.
+    """
 
     def __init__(
         self,
         query: Query,
         column_types: Mapping[str, ColumnType],
+        time_label_names: Container[str],
         translate_prediction: Callable[[Expression], str],
     ) -> None:
         self._translate_prediction = translate_prediction
         self.query = query
-        self._column_types = column_types
+        self._column_types, self._time_label_names = column_types, time_label_names
         self._values: dict[Expression, Value] = {}
 
     def translate_expression(self, expression: Expression) -> Value:
@@ -78,7 +84,9 @@ class Translator:
         query, operator, constants = self.query, expression.operator, expression.constants
         if operator == "column":
             name = str(constants[0])
-            return read_column(query, name, self._column_types[name])
+            return read_column(
+                query, name, self._column_types[name], name in self._time_label_names
+            )
         if operator == "constant":
             return create_literal(constants[0])
         if operator == "predict":
@@ -223,7 +231,7 @@ def _look_up_value(query: Query, key: Value, node: Expression) -> Value:
 
 def _test_plain_spelling(query: Query, key: Value, keys: Sequence[str]) -> str:
     """Return whether `key` differs from one of `keys` only as `list_key_spellings` allows."""
-    spaces = format_text(" \t\r\n\xa0")
+    spaces = format_text(_SPACES)
     text = query.bind_value(f"ltrim(rtrim({key.sql}, {spaces}), {spaces})", "trimmed")
     number = (f"{text} ~ '^[0-9]+$'", f"COALESCE(NULLIF(ltrim({text}, '0'), ''), '0')")
     flags: dict[Label, str] = {text: "TRUE" for item in keys for text in list_key_spellings(item)}

@@ -16,6 +16,7 @@ from fewround.model.design.column_types import adapt_column_types
 from fewround.model.design.design import Design, Factor, Input
 from fewround.model.design.predictions import load_component
 from fewround.model.design.selection import MAXIMUM_MAGNITUDE
+from fewround.model.design.text_labels import is_time_label
 from fewround.model.families.binomial_links import MILLS_SCALE, fit_mills_ratio
 from fewround.model.families.families import get_family
 from fewround.model.scoring import tabulate_effects
@@ -31,9 +32,14 @@ from fewround.results.export.sql_text import (
     format_case,
     format_number,
     format_polynomial,
-    format_sum,
 )
-from fewround.results.export.sql_values import UnsupportedExpressionError, Value, bind_number
+from fewround.results.export.sql_values import (
+    UnsupportedExpressionError,
+    Value,
+    bind_number,
+    convert_to_number,
+)
+from fewround.results.input_labels import collect_input_labels
 
 # The effects of each cell, by the indices of the factors and of the variable that they multiply.
 _Effects = dict[tuple[tuple[int, ...], int | None], FloatArray]
@@ -44,13 +50,20 @@ class ModelTranslator:
 
     def __init__(self, query: Query, design: Design) -> None:
         self.query, self._design = query, design
-        self._translator = Translator(
-            query, _complete_column_types(design), self._translate_prediction
-        )
+        types, known = _complete_column_types(design), collect_input_labels(design, ())
+        missing = {factor.missing_label for factor in design.factors}
+        labels = {name: known[name].labels - missing for name in types}
+        names = {name for name, x in labels.items() if not x or any(map(is_time_label, x))}
+        self._translator = Translator(query, types, names, self._translate_prediction)
 
     def translate_input(self, name: str, expression: Expression) -> Value:
         with _refuse_input(name):
             return bind_number(self.query, self._translator.translate_expression(expression))
+
+    def translate_variable(self, name: str, expression: Expression) -> str:
+        """Return a number without binding it, since PostgreSQL limits the columns of a join."""
+        with _refuse_input(name):
+            return convert_to_number(self._translator.translate_expression(expression)).sql
 
     def translate_levels(self, factor: Factor, results: Sequence[str], sql_type: str) -> str:
         with _refuse_input(factor.name):
@@ -62,7 +75,7 @@ class ModelTranslator:
         query, roles = self.query, self._design.roles
         if offset := roles.offset:
             summands = [*summands, self.translate_input(offset.name, offset.expression).sql]
-        total = query.bind_value(f"CAST({format_sum(summands)} AS {DOUBLE})", "predictor")
+        total = query.bind_sum(summands, "predictor")
         self.require_number(total)
         exposure = None
         if roles.exposure:
@@ -112,7 +125,7 @@ def translate_model(query: Query, design: Design, coefficients: FloatArray) -> s
             name = ":".join(design.factors[index].name for index in indices)
             summand = query.bind_value(format_array_entry(numbers, cell), name)
         if variable:
-            x = model.translate_input(variable.name, variable.expression).sql
+            x = model.translate_variable(variable.name, variable.expression)
             summand += (
                 f" * ({x} - {format_number(variable.center)})" if variable.center else f" * {x}"
             )

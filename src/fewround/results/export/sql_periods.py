@@ -11,11 +11,11 @@ from fewround.expressions.period_formats import (
 )
 from fewround.results.export.sql_text import DOUBLE, Query, format_case, format_text
 from fewround.results.export.sql_values import (
-    LOCAL_TIME_PATTERN,
     Value,
     bind_number,
     convert_to_local_time,
     convert_to_text,
+    format_time_parser,
 )
 
 _CYCLE_PATTERN = "^[a-zÀ-ÖØ-öø-ɏΆ-ԯ]{0,8} ?([0-9]{1,9})$"
@@ -92,8 +92,7 @@ def _translate_instant(query: Query, value: Value, is_needed: str) -> str:
         time = convert_to_local_time(query, value)
     else:
         text = convert_to_text(query, value)
-        is_time = f"{is_needed} AND {text} ~ '{LOCAL_TIME_PATTERN}'"
-        time = query.bind_value(format_case([(is_time, f"CAST({text} AS TIMESTAMP)")]), "time")
+        time = query.bind_value(format_case([(is_needed, format_time_parser(text))]), "time")
     first, last = FIELD_RANGES["Y"]
     is_period = f"{time} >= DATE '{first}-01-01' AND {time} < DATE '{last + 1}-01-01'"
     seconds = f"CAST(EXTRACT(EPOCH FROM {time}) AS {DOUBLE})"

@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
 
@@ -13,7 +13,8 @@ INFINITY, NEGATIVE_INFINITY = f"CAST('Infinity' AS {DOUBLE})", f"CAST('-Infinity
 
 _MAXIMUM_CASE_COUNT = 64  # a CASE tests its keys in turn, so more keys become a hash join
 _MAXIMUM_VALUES_COUNT = 5_000
-_MAXIMUM_STAGE_WIDTH = 1_000  # PostgreSQL selects at most 1,664 columns
+# PostgreSQL allows a stage 1,664 columns, and as many references in the key of its cache.
+_MAXIMUM_STAGE_WIDTH = 1_500
 _MAXIMUM_SUM_LENGTH = 50  # DuckDB nests expressions at most 1,000 deep
 _QUOTED = re.compile(r"""'[^']*'|"[^"]*\"""")
 _PLAIN_LITERAL = re.compile(r"'[^|]+'|\(?[-+.e0-9]{1,30}\)?|TRUE")
@@ -68,13 +69,6 @@ def format_case(branches: Iterable[tuple[str, str]], default: str | None = None)
     return f"CASE{separator}{separator.join(clauses)} END"
 
 
-def format_sum(summands: Sequence[str]) -> str:
-    if len(summands) <= _MAXIMUM_SUM_LENGTH:
-        return "\n  + ".join(summands) or "0"
-    starts = range(0, len(summands), _MAXIMUM_SUM_LENGTH)
-    return format_sum([f"({format_sum(summands[i : i + _MAXIMUM_SUM_LENGTH])})" for i in starts])
-
-
 def format_polynomial(coefficients: Sequence[float], argument: str) -> str:
     """`coefficients` are those of ascending powers."""
     lowest, *others = coefficients
@@ -99,8 +93,10 @@ class Query:
         self._table = ".".join(map(format_name, table.split(".")))
         self._references: dict[object, str] = {}
         self._columns: dict[int, list[str]] = defaultdict(list)  # by stage
+        self._widths = Counter[int]()  # by stage
         self._joins: dict[int, list[str]] = defaultdict(list)
         self._rejections: dict[str, None] = {}
+        self._type_tests: dict[str, str] = {}  # the alias of each condition
         self.column_types: dict[str, str] = {}  # the SQL type of each column that is read
 
     def read_column(self, name: str, sql_type: str) -> str:
@@ -108,27 +104,45 @@ class Query:
             message = f"DuckDB cannot tell the columns {other!r} and {name!r} apart. Rename one."
             raise RefusalError("invalid_model", message, [other, name])
         self.column_types.setdefault(name, sql_type)
+        return self.refer_to_column(name)
+
+    def refer_to_column(self, name: str) -> str:
         return f"p.{format_name(name)}"
 
-    def test_column_type(self, name: str, type_names: Sequence[str]) -> str:
-        """Return a condition on the column's type, which the database evaluates once."""
-        names = ", ".join(map(format_text, type_names))
-        type_name = f"CAST(pg_typeof(t.{format_name(name)}) AS TEXT)"
-        return f"(SELECT {type_name} IN ({names}) FROM {self._table} AS t LIMIT 1)"
+    def test_column_type(self, name: str, pattern: str, includes_enums: bool = False) -> str:
+        """Return whether the name of the column's type matches, which is evaluated once.
+
+        COALESCE turns a domain of PostgreSQL into its base type.
+        """
+        type_name = f"CAST(pg_typeof(COALESCE(t.{format_name(name)}, NULL)) AS TEXT)"
+        condition = f"{type_name} ~ '^({pattern})$'"
+        if includes_enums:
+            enums = "SELECT format_type(oid, NULL) FROM pg_catalog.pg_type WHERE typtype = 'e'"
+            condition += f" OR ({type_name} IN ({enums})) IS TRUE"
+        alias = self._type_tests.setdefault(condition, f"test_{len(self._type_tests) + 1}")
+        return f"column_types.{alias}"
 
     def bind_value(self, sql: str, name: str = "value") -> str:
         """Return a short reference to `sql`, which is then computed once for each row."""
         if re.fullmatch(r"s\w+\.\w+|\(?-?[\d.e+-]+\)?", sql):
             return sql
         if sql not in self._references:
-            stage = _find_stage(sql)
-            while len(self._columns[stage]) >= _MAXIMUM_STAGE_WIDTH:
+            stage, width = _find_stage(sql), max(len(_STAGE_REFERENCE.findall(sql)), 1)
+            while self._widths[stage] and self._widths[stage] + width > _MAXIMUM_STAGE_WIDTH:
                 stage += 1
+            self._widths[stage] += width
             words = re.findall(r"[a-z][a-z0-9]*", name.lower()) or ["value"]
             column = f"{'_'.join(words)[:40]}_{len(self._references) + 1}"
             self._columns[stage].append(f"{sql} AS {column}")
             self._references[sql] = f"s{stage}.{column}"
         return self._references[sql]
+
+    def bind_sum(self, summands: Sequence[str], name: str) -> str:
+        while len(summands) > _MAXIMUM_SUM_LENGTH:
+            starts = range(0, len(summands), _MAXIMUM_SUM_LENGTH)
+            summands = [self.bind_sum(summands[i : i + _MAXIMUM_SUM_LENGTH], "sum") for i in starts]
+        total = "\n  + ".join(summands) or "0"
+        return self.bind_value(f"CAST({total} AS {DOUBLE})", name)
 
     def map_keys(self, key: str, results: Mapping[str, str], sql_type: str, name: str) -> str:
         """Return a reference to the result of `key`, or to null. All are SQL."""
@@ -154,7 +168,13 @@ class Query:
     def format_query(self, result: str, column_name: str) -> str:
         if self._rejections:
             result = format_case(((condition, "NULL") for condition in self._rejections), result)
-        lines = [f"SELECT p.*, {result} AS {format_name(column_name)}", f"FROM {self._table} AS p"]
+        name = format_name(column_name)
+        lines = [f"SELECT p.*, {result} AS {name}", f"FROM {self._table} AS p"]
+        lines.append(format_comment(f"If the table has a column {name} already, this is an error."))
+        lines.append(f"JOIN (SELECT TRUE AS {name}) AS new_column ON {name}")
+        if tests := _indent_lines(",\n".join(f"{x} AS {y}" for x, y in self._type_tests.items())):
+            source = f"FROM {self._table} AS t LIMIT 1"
+            lines.append(f"CROSS JOIN (SELECT\n  {tests}\n{source}) AS column_types")
         for stage in sorted({*self._columns, *self._joins}):
             if columns := _indent_lines(",\n".join(self._columns[stage])):
                 # The unused WITH keeps PostgreSQL from copying each value into all of its uses.

@@ -1,4 +1,4 @@
-"""The SQL form of a column or of an expression's value, and the conversions between its kinds."""
+"""The SQL form of an expression's value, and the conversions between its kinds."""
 
 import re
 import unicodedata
@@ -16,10 +16,8 @@ from fewround.expressions.operands import EvaluationError
 from fewround.expressions.times import convert_to_local_times, convert_to_timestamps
 from fewround.protocol.aggregate import Label
 from fewround.protocol.rows import UTC_ZONE, Column
-from fewround.protocol.schema import ColumnType
 from fewround.results.export.sql_text import (
     DOUBLE,
-    TEXT,
     WIDE_INTEGER,
     Query,
     format_case,
@@ -31,13 +29,22 @@ from fewround.results.export.sql_text import (
 ValueKind = Literal["number", "condition", "text", "time"]
 
 EXACT_INTEGER_LIMIT = 2**53  # of a DOUBLE PRECISION
-LOCAL_TIME_PATTERN = "^[0-9]{4}-[0-9]{2}-[0-9]{2}([ T][0-9]{2}:[0-9]{2}(:[0-9]{2}([.][0-9]+)?)?)?$"
+FLOAT32_TYPES = "real|float"  # the names in PostgreSQL and in DuckDB
 _SHORT_DECIMAL_PATTERN = "^-?[0.]*([0-9][.]?){1,6}(e.*)?$"
-_FLOAT32_TYPES = ("real", "float")  # the names in PostgreSQL and in DuckDB
-_NUMBER_TYPES = (
-    *("tinyint", "smallint", "integer", "bigint", "utinyint", "usmallint", "uinteger", "ubigint"),
-    *("double", "double precision", "numeric", *_FLOAT32_TYPES),
-)
+_YEAR = "([0-9]{3}[1-9]|[0-9]{2}[1-9]0|[0-9][1-9]00|[1-9]000)"
+_DAY = "((0[1-9]|1[0-2])-(0[1-9]|1[0-9]|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)"
+_MULTIPLE_OF_FOUR = "(0[48]|[2468][048]|[13579][26])"
+_LEAP_DAY = f"([0-9]{{2}}{_MULTIPLE_OF_FOUR}|{_MULTIPLE_OF_FOUR}00)-02-29"
+_TIME_OF_DAY = "[ T]([01][0-9]|2[0-3]):[0-5][0-9](:[0-5][0-9]([.][0-9]+)?)?"
+_LOCAL_TIME_PATTERN = f"^({_YEAR}-{_DAY}|{_LEAP_DAY})({_TIME_OF_DAY})?$"
+# PostgreSQL reads these names as fixed offsets. In the tz database, each is a link to its value.
+_ZONE_TARGETS = {
+    "CET": "Europe/Brussels",
+    "MET": "Europe/Brussels",
+    "EET": "Europe/Athens",
+    "WET": "Europe/Lisbon",
+    "EST": "America/Panama",
+}
 
 
 class UnsupportedExpressionError(Exception):
@@ -72,55 +79,6 @@ def create_literal(label: Label) -> Value:
     return Value("number", format_number(label), label)
 
 
-def read_column(query: Query, name: str, column_type: ColumnType) -> Value:
-    if column_type.kind == "text":
-        return _read_text(query, name, column_type)
-    if column_type.kind in ("date", "timestamp"):
-        return _read_time(query, name, column_type)
-    if column_type.kind == "boolean":
-        sql = f"CAST({query.read_column(name, 'BOOLEAN')} AS INTEGER) <> 0"
-        return Value("condition", query.bind_value(sql, name))
-    column = query.read_column(name, "any number")
-    number = query.bind_value(f"NULLIF(CAST({column} AS {DOUBLE}), 'NaN')", name)
-    value = Value("number", number, column_name=name, integer_sql=_cast_integer(number, column))
-    if column_type.scale == "shortest":
-        return restore_decimal(query, value)
-    if (scale := column_type.declared_scale) is None:
-        return value
-    number, power = restore_decimal(query, value, True).sql, format_number(10 ** abs(scale))
-    forward, backward = "*/" if scale >= 0 else "/*"
-    rounded = round_to_even(query.bind_value(f"{number} {forward} {power}", name))
-    limit = format_number(2**52 * 10.0**-scale)
-    sql = format_case([(f"abs({number}) < {limit}", f"{rounded} {backward} {power}")], number)
-    return Value("number", query.bind_value(sql, name))
-
-
-def _read_text(query: Query, name: str, column_type: ColumnType) -> Value:
-    sql = f"CAST({query.read_column(name, TEXT)} AS TEXT)"
-    if not column_type.is_declared:  # a number has lost its leading zeros
-        query.reject_rows(query.test_column_type(name, _NUMBER_TYPES))
-    sql = f"rtrim({sql}, ' ')" if column_type.is_padded else sql
-    return Value("text", query.bind_value(sql, name), order=column_type.order or ())
-
-
-def _read_time(query: Query, name: str, column_type: ColumnType) -> Value:
-    """No conversion depends on the session's time zone."""
-    zone, is_date = column_type.time_zone, column_type.kind == "date"
-    sql_type = "DATE" if is_date else "TIMESTAMP WITH TIME ZONE" if zone else "TIMESTAMP"
-    column = query.read_column(name, sql_type)
-    has_zone = query.test_column_type(name, ["timestamp with time zone"])
-    instant, local = (
-        f"CAST({column} AS TIMESTAMPTZ) AT TIME ZONE 'UTC'",
-        f"CAST({column} AS TIMESTAMP)",
-    )
-    if is_date or column_type.has_local_zone:
-        query.reject_rows(has_zone if is_date else f"NOT {has_zone}")
-        sql = local if is_date else instant
-    else:
-        sql = format_case([(has_zone, instant)], local)
-    return Value("time", query.bind_value(sql, name), time_zone=zone, is_date=is_date)
-
-
 def round_to_even(number: str) -> str:
     """DuckDB's round() moves a tie away from zero."""
     tie = (f"{number} - floor({number}) = 0.5e0", f"2 * round({number} / 2)")
@@ -138,8 +96,11 @@ def restore_decimal(query: Query, value: Value, allows_nine_digits: bool = False
     if not allows_nine_digits:
         is_long = f"NOT ({text} ~ '{_SHORT_DECIMAL_PATTERN}')"
         if value.column_name:
-            is_long += f" AND NOT {query.test_column_type(value.column_name, _FLOAT32_TYPES)}"
+            is_long += f" AND NOT {query.test_column_type(value.column_name, FLOAT32_TYPES)}"
         branches.append((is_long, number))
+    # PostgreSQL omits digits of the text if `extra_float_digits` is not positive.
+    loses_digits = f"CAST({text} AS REAL) <> {number}"
+    query.reject_rows(format_case(((test, "FALSE") for test, _ in branches), loses_digits))
     sql = format_case(branches, f"CAST({text} AS {DOUBLE})")
     return replace(value, sql=query.bind_value(sql, "decimal"))
 
@@ -163,10 +124,10 @@ def bind_number(query: Query, value: Value) -> Value:
 
 def format_exact_integer(value: Value) -> str:
     """Return a whole number with all of its digits, and null for a fraction."""
-    return value.integer_sql or _cast_integer(value.sql, value.sql)
+    return value.integer_sql or cast_integer(value.sql, value.sql)
 
 
-def _cast_integer(number: str, source: str) -> str:
+def cast_integer(number: str, source: str) -> str:
     """PostgreSQL keeps only 15 digits of a float that it casts to a decimal."""
     small = (f"abs({number}) < 9.2e18", f"CAST(CAST({source} AS BIGINT) AS {WIDE_INTEGER})")
     large = (f"abs({number}) < 1e20", f"CAST({source} AS {WIDE_INTEGER})")
@@ -201,11 +162,28 @@ def convert_to_text(query: Query, value: Value) -> str:
     if value.kind == "time":
         if not value.is_date:
             raise UnsupportedExpressionError("it needs the text of a timestamp; use date(x)")
-        return f"CAST(CAST({value.sql} AS DATE) AS TEXT)"
+        return _format_date(query, query.bind_value(value.sql, "date"))
     value = bind_number(query, value)
     texts = (format_exact_integer(value), restore_decimal(query, value).sql)
     sql = f"COALESCE({', '.join(f'CAST({text} AS TEXT)' for text in texts)})"
     return query.bind_value(sql, "label")
+
+
+def _format_date(query: Query, time: str) -> str:
+    """PostgreSQL's own text of a date depends on `DateStyle`."""
+    fields = (
+        f"lpad(CAST(CAST(EXTRACT({part} FROM {time}) AS INTEGER) AS TEXT), {width}, '0')"
+        for part, width in (("YEAR", 4), ("MONTH", 2), ("DAY", 2))
+    )
+    is_ordinary = f"{time} BETWEEN DATE '0001-01-01' AND DATE '9999-12-31'"
+    branches = [(is_ordinary, " || '-' || ".join(fields))]
+    return query.bind_value(format_case(branches, f"CAST({time} AS TEXT)"), "label")
+
+
+def format_time_parser(text: str) -> str:
+    """Return the local time in `text`, rounded down to microseconds, or null if it is invalid."""
+    time = f"CAST(left({text}, 26) AS TIMESTAMP)"
+    return format_case([(f"{text} ~ '{_LOCAL_TIME_PATTERN}'", time)])
 
 
 def parse_time(text: str, time_zone: str | None, is_local: bool = False) -> str:
@@ -216,7 +194,11 @@ def parse_time(text: str, time_zone: str | None, is_local: bool = False) -> str:
 
 
 def format_microseconds(microseconds: int) -> str:
-    return format_time(datetime(1970, 1, 1) + timedelta(microseconds=microseconds))
+    """In UTC, the first or the last time of another zone may be outside the years 1 to 9999."""
+    epoch, offset = datetime(1970, 1, 1), timedelta(microseconds=microseconds)
+    nearest = min(max(offset, datetime.min - epoch), datetime.max - epoch)
+    literal, excess = format_time(epoch + nearest), (offset - nearest) // timedelta.resolution
+    return f"({literal} + INTERVAL '{excess} microseconds')" if excess else literal
 
 
 def convert_to_time(query: Query, value: Value, time_zone: str | None = None) -> Value:
@@ -224,10 +206,9 @@ def convert_to_time(query: Query, value: Value, time_zone: str | None = None) ->
     if isinstance(value.constant, str):
         return Value("time", parse_time(value.constant, time_zone), time_zone=time_zone)
     if value.kind == "text":
-        is_time = f"{value.sql} ~ '{LOCAL_TIME_PATTERN}'"
-        query.reject_rows(f"NOT ({is_time})")
-        sql = format_case([(is_time, f"CAST({value.sql} AS TIMESTAMP)")])
-        value = Value("time", query.bind_value(sql, "time"))
+        time = query.bind_value(format_time_parser(value.sql), "time")
+        query.reject_rows(f"{value.sql} IS NOT NULL AND {time} IS NULL")
+        value = Value("time", time)
     if value.kind != "time":
         raise UnsupportedExpressionError(f"it uses a {value.kind} as a date")
     if value.time_zone or time_zone in (None, UTC_ZONE):
@@ -252,7 +233,7 @@ def _shift_time(time: str, zone: str, is_local: bool) -> str:
     if match := re.fullmatch(r"([+-])(\d\d):(\d\d)", zone):  # PostgreSQL inverts such a zone
         sign = "-" if (match[1] == "+") == is_local else "+"
         return f"({time} {sign} INTERVAL '{int(match[2]) * 60 + int(match[3])} minutes')"
-    zones = [format_text(zone), "'UTC'"][:: 1 if is_local else -1]
+    zones = [format_text(_ZONE_TARGETS.get(zone, zone)), "'UTC'"][:: 1 if is_local else -1]
     return f"(({time} AT TIME ZONE {zones[0]}) AT TIME ZONE {zones[1]})"
 
 
