@@ -40,3 +40,18 @@ What remains:
 - A compaction of a faulty delivery that no model has run, and the first two nights of files that are sorted by their claims, are known issues with strict xfail tests.
   Neither has had an attempt here.
 - 0.4.0's script overwrote a held `.NIGHT.json` with a later refusal. Nothing then shows that the night was held, and it is judged as a missed delivery.
+
+## False holds
+
+`benchmarks/false_holds.py` runs 10 series of 30 nights of each kind on a real cluster, with the default limits and the same seeds for both releases.
+A night has 30,000 rows beside a first delivery of 200,000. About 30% of the nights restate a file, 15% have no run, and 15% join a backlog.
+A faulty night has no claims, or four times as many, and is undone one to three nights later. A false hold is a held result without a faulty row.
+
+| Series | Faulty nights | Runs of correct rows | False holds in 0.6.0 | In 0.7.0 |
+|---|---|---|---|---|
+| No fault | 0 | 222 | 0 | 0 |
+| Each fault is reverted | 22 | 169 | 15 (8.9%) | 0 |
+| Each fault is replaced by a correction | 23 | 174 | 12 (6.9%) | 21 (12.1%) |
+
+Both releases held all 85 runs with faulty rows. The last row is the price of the new rule: one acceptance for a correction that no revert precedes.
+The limits themselves did not change here, so `benchmarks/delivery_limits.py`, which has no verdicts, was not run again.
