@@ -74,10 +74,14 @@ class OutputColumn(Struct, frozen=True):
         if arrow_type == pa.string():
             column = column if column.kind == "string" else format_decimals(column)
             indices = _wrap_numbers(column.values.astype(np.int32), column, pa.int32())
-            labels = pa.array(get_entries(column).tolist(), arrow_type)
+            entries = get_entries(column)
             if not column.is_dictionary_exact:  # a file must not have the labels of other rows
                 used = indices.dictionary_encode()
-                indices, labels = used.indices, labels.take(used.dictionary)
+                indices, entries = (
+                    used.indices,
+                    entries[np.from_dlpack(used.dictionary).astype(np.intp)],
+                )
+            labels = pa.array(entries.tolist(), arrow_type)
             return pa.DictionaryArray.from_arrays(indices, labels, safe=False)
         values = get_values(column)
         if arrow_type == pa.bool_():

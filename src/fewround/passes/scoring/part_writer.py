@@ -16,6 +16,8 @@ STAGED_SUFFIX = ".tmp"  # so that no search for Parquet files finds a lost attem
 TEXT_TYPE = pa.dictionary(pa.int32(), pa.string())  # in memory; readers get plain text
 _MINIMUM_GROUP_ROW_COUNT = 2**16
 _MAXIMUM_FILE_ROW_COUNT = 2**24
+_MAXIMUM_BATCH_BYTES = 2**26  # at 8 bytes for each value
+_MAXIMUM_CHUNK_COUNT = 2**16  # of a file, whose writer keeps about 1 KiB for each column chunk
 
 
 class PartWriter:
@@ -25,14 +27,15 @@ class PartWriter:
         self._schema = pa.schema(
             x.with_type(TEXT_TYPE) if x.type == pa.string() else x for x in schema
         )
+        self.row_limit = max(_MAXIMUM_BATCH_BYTES // (8 * len(schema)), 1)  # of `add_rows`
         self._batches: list[pa.RecordBatch] = []
-        self._buffered_row_count = 0
+        self._buffered_row_count = self._chunk_count = 0
         self._open: tuple[BinaryIO, pq.ParquetWriter] | None = None
 
     def add_rows(self, arrays: list[pa.Array]) -> None:
         self._batches.append(batch := pa.RecordBatch.from_arrays(arrays, schema=self._schema))
         self._buffered_row_count += len(batch)
-        if self._buffered_row_count >= _MINIMUM_GROUP_ROW_COUNT:
+        if self._buffered_row_count >= min(_MINIMUM_GROUP_ROW_COUNT, self.row_limit):
             self._write_group()
 
     def close(self) -> None:
@@ -60,7 +63,9 @@ class PartWriter:
         self._open[1].write_table(pa.Table.from_batches(self._batches))
         self.files[-1].row_count += self._buffered_row_count
         self._batches, self._buffered_row_count = [], 0
-        if self.files[-1].row_count >= _MAXIMUM_FILE_ROW_COUNT:
+        self._chunk_count += len(self._schema)
+        is_full = self._chunk_count >= _MAXIMUM_CHUNK_COUNT
+        if is_full or self.files[-1].row_count >= _MAXIMUM_FILE_ROW_COUNT:
             self._close_file()
 
     def _create_writer(self, file: BinaryIO) -> pq.ParquetWriter:
@@ -83,4 +88,4 @@ class PartWriter:
             os.fsync(file.fileno())
             self.files[-1].byte_count = file.tell()
             file.close()
-            self._open = None
+            self._open, self._chunk_count = None, 0

@@ -128,7 +128,8 @@ class _BatchScorer:
         if (indices := selection.row_indices) is not None:
             columns = {name: select_rows(x, indices) for name, x in batch.columns.items()}
             batch = replace(batch, row_count=len(indices), columns=columns, masks={})
-        for part in slice_batch(batch, self._predictor.encoder.row_limit):
+        row_limit = self._predictor.encoder.row_limit or batch.row_count
+        for part in slice_batch(batch, min(row_limit, self._writer.row_limit)):
             rows, new_errors = self._predictor.encoder.encode_batch(part)
             errors += new_errors
             if new_errors:
@@ -139,7 +140,7 @@ class _BatchScorer:
             if errors or binary_names:
                 continue
             self._coverage.add_batch(part, rows)
-            arrays = [column.create_array(part) for column in self._request.columns]
+            arrays = (column.create_array(part) for column in self._request.columns)
             with _convert_write_errors():
                 self._writer.add_rows([*arrays, create_float_array(means)])
             self._result.row_count += part.row_count
