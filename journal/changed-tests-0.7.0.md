@@ -27,6 +27,8 @@ A test may change only as far as a changed rule requires. Each entry names the t
   `test_rolling_window_commits_while_a_replica_is_down` state the version, start the copy, or require `silent_members`. Their rows are the same.
 - `test_table_histories.py` is stricter again: a stated version may wait for a silent copy only after a `VACUUM`. Its model of a log now reports which versions are one.
 - A delivery cannot take a tag's name. `test_a_tag_never_moves_and_shadows_no_name` requires that refusal, instead of the later error for the ambiguous name.
+- A file that leaves a holder beside a new file may have been replaced. The scenario of the lost spare copy in `scans.txt` now requires that refusal, and commits once
+  the loss is recorded by itself. `simulation/test_deliveries.py` removes the guard of row counts under its new name.
 - A new plain file beside a table needs a count. Three tests of `test_table_shards.py` state it or require the refusal. One of them had asserted the wrong rows.
 
 ## Runs and holds

@@ -131,6 +131,7 @@ class Scenario:
             parent=self.find_snapshot(fields.get("parent")),
             row_count=int(fields["rows"]) if "rows" in fields else None,
             is_full_list="full" in fields,
+            lacks_end_line="unended" in fields,
             additions=tuple(Addition(file.block_id, file.path) for file in added),
             removals=tuple(file.block_id for file in removed),
             remove_globs=tuple(fields.get("glob", "").split()),

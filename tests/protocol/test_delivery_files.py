@@ -69,7 +69,8 @@ def test_a_hand_written_file_needs_an_end_line_or_a_row_count(ending):
         with pytest.raises(DeliveryFormatError, match=r"line 2: .* may be truncated"):
             decode(content)
     else:
-        assert decode(content).removals == (OLD_ID,)
+        delivery = decode(content)
+        assert (delivery.removals, delivery.lacks_end_line) == ((OLD_ID,), ending == "row count")
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,6 @@ from collections import Counter
 
 import pytest
 
-from fewround.coordinator.commits import transaction
 from fewround.datasets import backlogs, candidates
 from tests.simulation.delivery_disks import ConstructedDisks, ScannedDisks
 from tests.simulation.delivery_histories import (
@@ -48,7 +47,7 @@ def test_times_of_real_files_change_no_outcome(tmp_path, history_type, seed):
     [
         (DeliveryHistory, backlogs, "check_previous"),
         (DeliveryHistory, candidates, "_check_availability"),
-        (ScanHistory, transaction, "check_row_count"),
+        (ScanHistory, candidates, "check_row_counts"),
     ],
 )
 def test_removing_a_guard_is_caught(monkeypatch, history_type, module, guard):

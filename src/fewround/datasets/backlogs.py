@@ -191,6 +191,7 @@ def _merge_parts(parts: list[Delivery]) -> Delivery:
         row_count=next(iter(stated["row_count"]), None),
         column_types=column_types,
         additions=tuple(chain.from_iterable(part.additions for part in parts)),
+        lacks_end_line=any(part.lacks_end_line for part in parts),
         part_index=0,
         part_count=1,
         **{field: merge_field(field) for field in _MERGED_PART_FIELDS},

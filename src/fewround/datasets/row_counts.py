@@ -46,12 +46,12 @@ def _iterate_mismatches(
             "empty the dataset, commit that list alone with --expect-rows 0."
         )
     for count in counts:
-        if row_count is None:
+        if row_count is None and delivery.lacks_end_line:
             yield (
                 f"{subject} must have {count:,} rows, which no worker can confirm, because a later "
                 "delivery has replaced its files. State the backlog's result with --expect-rows N."
             )
-        elif row_count != count:
+        elif row_count not in (None, count):
             yield (
                 f"{subject} would have {row_count:,} rows, but the stated count is {count:,}. "
                 "Finish the delivery, or have the producer count its rows again."

@@ -56,6 +56,7 @@ class Delivery(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     allow_repeats: tuple[str, ...] = ()  # globs
     reinstate: tuple[str, ...] = ()  # globs
     reverts: _SnapshotId | None = None  # the snapshot that it undoes; it is in no producer's chain
+    lacks_end_line: bool = False  # only `row_count` shows that its file is complete
     # Each machine of a distributed producer writes one part, and a commit requires all parts.
     part_index: Annotated[int, Meta(ge=0)] = 0
     part_count: Annotated[int, Meta(ge=1)] = 1

@@ -20,9 +20,10 @@ MAXIMUM_LINE_LENGTH = 2**20
 MAXIMUM_PATH_LENGTH = 4096
 
 _CHANGE_FIELDS = ("additions", "removals", "remove_globs", "optional_globs")
+_UNWRITTEN_FIELDS = (*_CHANGE_FIELDS, "reverts", "lacks_end_line")
 _HEADER_KEYS = (
     "format",
-    *(name for name in Delivery.__struct_fields__ if name not in (*_CHANGE_FIELDS, "reverts")),
+    *(name for name in Delivery.__struct_fields__ if name not in _UNWRITTEN_FIELDS),
     "has_end_line",
 )
 _BLOCK_ID = re.compile(r"[0-9a-fA-F]{32}")
@@ -53,7 +54,7 @@ def encode_delivery(delivery: Delivery, removed_paths: Mapping[str, str] = {}) -
     The header announces the last line, so that a reader detects a truncated file.
     """
     header = msgspec.to_builtins(replace(delivery, additions=(), removals=(), remove_globs=()))
-    header = {key: value for key, value in header.items() if key not in _CHANGE_FIELDS}
+    header = {key: value for key, value in header.items() if key not in _UNWRITTEN_FIELDS}
     encode = msgspec.json.Encoder().encode
     yield encode({"format": FORMAT_VERSION, **header, "has_end_line": True}) + b"\n"
     optional_globs = set(delivery.optional_globs)
@@ -126,6 +127,7 @@ def decode_delivery(
         removals=tuple(removals),
         remove_globs=tuple(globs),
         optional_globs=tuple(optional_globs),
+        lacks_end_line=not has_ended,
     )
 
 
