@@ -50,3 +50,70 @@ A segment's slots stand for all rows, with zeros in the sparse columns. Each row
 processor, a value on a jump of `bs(log(x))` could fall into different pieces. Only one kind was available, so that was not tested.
 
 ## What it costs
+
+All figures are the worker's CPU time, the median (and the worst) of three alternating runs. The machine was shared, and equal runs differed by 20% or more,
+so a change of 5% could not have been seen.
+
+| `dense_workers.py --perils 2`: 400 million policy-months, core-seconds | 0.6.0 | Now |
+|---|---|---|
+| The first commit | 57 (61) | 56 (67) |
+| The first fit | 1.66 (1.70) | 1.19 (1.35) |
+| A new formula | 1.10 (1.40) | 0.93 (1.53) |
+| The first night | 2.05 (2.13) | 1.70 (1.98) |
+| The second night | 2.00 (2.42) | 1.86 (2.09) |
+
+All 42 fits were within 0.0008 standard errors of the dense reference. A night with late claims in most files was not timed.
+
+| `excluded_rows.py --rows 20e6`, core-seconds | All rows | `cancelled == 0` | Ratio | All rows | With `--nulls` | Ratio |
+|---|---|---|---|---|---|---|
+| The first commit and fit | 3.38 (3.44) | 5.92 (5.92) | 1.8 | 3.37 (5.18) | 8.38 (8.41) | 2.5 |
+| The second fit | 0.14 (0.14) | 0.27 (0.32) | 1.9 | 0.15 (0.15) | 0.39 (0.46) | 2.6 |
+| A later fit | 0.13 (0.17) | 0.15 (0.21) | 1.2 | 0.14 (0.17) | 0.17 (0.22) | 1.2 |
+| The first night | 0.44 (0.45) | 0.51 (0.51) | 1.2 | 0.52 (0.59) | 0.60 (0.65) | 1.2 |
+| The second night | 0.49 (0.57) | 0.60 (0.65) | 1.2 | 0.48 (0.49) | 0.75 (0.98) | 1.6 |
+
+The aim was a ratio of 1.5. The first fit misses it, since it reads the files, and the worker then packs its rows again in 1.8 core-seconds. The second fit
+is the first on the new segments. A first commit cannot tell `cancelled` from the count of a rare peril, which must stay sparse.
+Storing such a column with the entries, like an exposure, would keep more rows merged. That was not tried.
+
+| One round on 500,000 slots, ns for each (the least of 11, median of three runs) | 0.6.0 | Now |
+|---|---|---|
+| `log(value)`, which is unchanged, and shows the noise | 7.5 | 8.2 |
+| `bs(log(value), df=6)` | 12.3 | 13.0 |
+| `minimum(log(value), 10)` | 7.2 | 7.2 |
+| The offset `-0.31 * year`, with three years | 5.3 | 12.9 |
+| The same in a round that also sums the null model, which the plain kernel takes | 5.3 | 115 |
+
+## The differential test
+
+`tests/programs/test_path_agreement.py` draws a model and its rows, with faults wherever the model does not read them. It compares a data frame, the files, segments
+and two refits on each with a dense fit of the clean rows. CI runs 24 seeds and 15 fixed cases.
+
+Of the seeds 1,000 to 2,999, 1,983 passed, and one was skipped since its clean rows are separated. The other 16 showed a mistake of the test: it measured the drift
+in robust standard errors, whereas the bound is in model-based ones. They pass with that corrected.
+
+Each fix was then removed alone. The seeds are those of an earlier form of the generator, which had no sampling and no dictionary-encoded integers.
+
+| Removed | Failures among 120 seeds | Fixed cases that fail |
+|---|---|---|
+| The validation of cleared rows | 9 | `null in excluded rows`, `overridden exposure` |
+| That, and the test for a finite difference | 15 | The same |
+| The exact argument of a spline | 4 | `tied knots`, `steps` |
+| The exact divisor | 3 | `logarithm of zero` |
+| The limit on a separate factor | 7 | `large offset`, `large offset and effects`, `doubled offset` |
+| That limit, only for effects and the null model | 4 | `large offset`, `large offset and effects` |
+| The exposure in the offset, for robust errors | 1 | `squared exposure` |
+| The comparison of whole factors | 9 | `missing label` |
+| The extremes beside a NaN | 0 | `NaN in an unused column`, and five others |
+| The `uint64` join | 0 | `unsigned amount` |
+| The bound on a table's values, and the tests for finite sums | 0 | `sentinel` |
+
+The cleared response, the null response and the cancelled gradient need rarer shapes. Each has a test in `programs/newton/test_segment_rounds.py` that fails without its fix.
+
+## What 0.6.0 left behind
+
+A worker empties its segments and stored sums when the digest of its code changes, and a saved reply has the protocol's version. A refit takes only a starting point,
+knots and levels from a result, and no sum. That was tried on one cluster: 0.6.0 fitted and refitted eight wrong models on 1.2 million rows. After the upgrade,
+with the same state directories, all 16 refits of those results passed `verify --recompute`.
+
+On 0.6.0, `verify --recompute` failed for seven of the eight. It passed the Tweedie fit whose only fault was its `actual_over_expected`.
