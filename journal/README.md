@@ -231,4 +231,5 @@ replaced by a statement of the user.
 | [Reports, tables and comparisons](bugs/reviews) | Current |
 | [Drains, vacuums, erasures and outputs](bugs/copies) | Current |
 | [The store](bugs/store) | Current |
+| [Tables and shared storage](bugs/tables) | Current |
 | [Lists of several finds](bugs/mixed) | See [the known issues of 0.5.0](known-issues-0.5.0.md) |

@@ -74,6 +74,10 @@ Holds are no longer part of results:
 
 ## Tables
 
+- `shared/test_storage_errors.py` (*fault*): in `test_a_commit_is_refused_with_the_cause_and_passes_later`, the fit during the outage has `delay_timeout=0`, because a failed listing now delays it. It requires the same refusal.
+- `shared/test_plain_files.py`: `test_other_objects_are_refused_by_name` also deletes the marker's directory before the second commit. An empty `_temporary`, `_delta_log` or `.hoodie` now counts, as on a disk.
+- `shared/test_iceberg_tables.py`: the test of a manifest list without its last block also requires that the message names the total.
+
 ## Prices
 
 ## Wide factors
