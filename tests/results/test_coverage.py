@@ -50,3 +50,10 @@ def test_converted_key_is_refused_in_each_language(key, tmp_path):
     (path := tmp_path / "bands.csv").write_text(f"band,factor\n15+,1\n{key},2\n")
     with pytest.raises(RefusalError, match="a spreadsheet has probably made the key"):
         fewround.fit(ROWS, "y ~ 1", offset=OFFSET, tables={"bands": path})
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the longest gap decides")
+def test_month_between_the_only_two_of_a_cycle_is_no_later_period():
+    rows = pd.DataFrame({"month": [1, 8] * 20, "y": np.arange(40) % 7})
+    with pytest.raises(RefusalError):
+        fewround.fit(rows, "y ~ period(month, cycle=12)").predict(pd.DataFrame({"month": [3]}))

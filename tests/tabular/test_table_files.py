@@ -233,7 +233,7 @@ def test_cell_without_the_stated_date_format_is_refused(read_text, options, mess
 
 
 def test_look_alikes_are_not_refused(read_text):
-    assert read_text("x\n1.125\n")["x"].to_pylist() == [1.125]
+    assert read_text("x,y\n1.125,1\n")["x"].to_pylist() == [1.125]
     assert read_text("x;y\n1.125;0,5\n")["x"].to_pylist() == [1125]
     assert read_text("x\n40-47-84\n1.2.10\n")["x"].type == pa.string()
     assert read_text("x\n1\nA\nB\n")["x"].type == pa.string()

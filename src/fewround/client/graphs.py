@@ -4,13 +4,15 @@ import csv
 import io
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_GRAPH_PAIR_COUNT, MAXIMUM_REQUEST_BYTES
 from fewround.protocol.attachments import is_digest
+
+_PANDAS_INDEX = re.compile(r"__index_level_\d+__")  # the column of an index without a name
 
 
 def encode_graphs(graphs: Any) -> Any:
@@ -40,6 +42,7 @@ def read_pair_file(path: str) -> list[list[str]]:
 
     The first line is a header if neither of its fields occurs in a different line.
     """
+    from fewround.tabular.csv_cells import DELIMITER_DECLARATION, DELIMITERS
     from fewround.tabular.table_files import is_parquet_file, open_input, read_table
 
     def refuse_file(problem: str) -> RefusalError:
@@ -48,6 +51,7 @@ def read_pair_file(path: str) -> list[list[str]]:
     try:
         if is_parquet_file(Path(path)):
             table = read_table(path)
+            table = table.select([x for x in table.column_names if not _PANDAS_INDEX.fullmatch(x)])
             if table.num_columns != 2 or any(column.null_count for column in table.columns):
                 raise refuse_file("does not have exactly two columns without nulls")
             return [list(map(str, pair)) for pair in zip(*table.to_pydict().values(), strict=True)]
@@ -61,24 +65,35 @@ def read_pair_file(path: str) -> list[list[str]]:
     lines = text.splitlines(keepends=True)
     if len(text) > MAXIMUM_REQUEST_BYTES or len(lines) > MAXIMUM_GRAPH_PAIR_COUNT:
         raise refuse_file(f"has more than {MAXIMUM_GRAPH_PAIR_COUNT:,} lines or 32 MiB")
-    if lines and re.fullmatch(r"sep=.\s*", lines[0]):  # as Excel reads it
-        lines[0] = "\n"
-    first = next((line for line in lines if line.strip()), "")
-    reader = csv.reader(lines, delimiter=max(",;\t", key=first.count), skipinitialspace=True)
-    pairs = []
-    try:
-        for fields in reader:
-            if not any(pair := [item.strip().lstrip("\ufeff") for item in fields]):
-                continue
-            if len(pair) < 2 or not all(pair[:2]) or any(pair[2:]):
-                raise csv.Error
-            pairs.append(pair[:2])
-    except csv.Error:
-        problem = f"does not have exactly two labels in line {reader.line_num:,}, as in `1011,1012`"
-        raise refuse_file(problem) from None
+    delimiters: Sequence[str] = DELIMITERS
+    if lines and (declaration := re.fullmatch(DELIMITER_DECLARATION, lines[0])):
+        lines[0], delimiters = "\n", [declaration[1]]
+    line_numbers = []
+    for delimiter in delimiters:
+        reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=delimiter != " ")
+        try:
+            pairs = _collect_pairs(reader)
+            break
+        except csv.Error:
+            line_numbers.append(reader.line_num)
+    else:
+        line = f"line {max(line_numbers):,}"
+        raise refuse_file(f"does not have exactly two labels in {line}, as in `1011,1012`")
     others = [pair for pair in pairs if pair != pairs[0]]
     if others and {label for pair in others for label in pair}.isdisjoint(pairs[0]):
         pairs = others
     if not pairs:
         raise refuse_file("has no pair")
+    return pairs
+
+
+def _collect_pairs(rows: Iterable[list[str]]) -> list[list[str]]:
+    """Raise `csv.Error` at the first row that is neither empty nor a pair."""
+    pairs = []
+    for fields in rows:
+        if not any(pair := [item.strip().lstrip("\ufeff") for item in fields]):
+            continue
+        if len(pair) < 2 or not all(pair[:2]) or any(pair[2:]):
+            raise csv.Error
+        pairs.append(pair[:2])
     return pairs

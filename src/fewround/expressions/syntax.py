@@ -35,6 +35,7 @@ _FUNCTION_NAMES = [name for name, operator in OPERATORS.items() if operator.is_f
 _ALIASES = {"isna": "isnull", "isnan": "isnull", "notna": "notnull", "absolute": "abs"}
 _SYNTAX_HINTS = {
     r"[^=!<>]=[^=]": "write == to compare",
+    r"(?<![\w'\"])\d{4}-\d\d?-\d": "put a date in quotes, as in '2024-12-31'",
     r"<>": "write != for unequal",
     r"\b(AND|OR|NOT|IN)\b|&&|\|\|": "write and, or, not, in",
     r"\b(class|from|as|return|global|lambda)\b(?!\.\w+\s*\()": "enclose a column named class,"

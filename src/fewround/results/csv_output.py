@@ -15,6 +15,9 @@ from fewround.results.rating_tables import list_rating_rows
 
 # Apostrophes before the sign also match, so that removing the added one restores every text.
 _FORMULA_PATTERN = r"^'*[\s\p{Z}]*[=+\-@＝＋－＠]"
+_SEPARATORS = ",;\t|\r\n"  # at which a spreadsheet that expects another delimiter starts a cell
+_INNER_FORMULA_PATTERN = r'[\s\p{Z}"]*[=+\-@＝＋－＠]'
+_INNER_FORMULA = r'(?=[\s"]*[=+\-@＝＋－＠])(?!\s*[+-](?:[\d.]*|inf)[\])]?(?:\Z|[,;]))'
 _NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
 # By the name that pandas stored before version 2.2.
 _PERIOD_UNITS = {"A": "Y", "H": "h", "T": "min", "S": "s", "L": "ms", "U": "us", "N": "ns"}
@@ -22,11 +25,11 @@ _PERIOD_UNITS = {"A": "Y", "H": "h", "T": "min", "S": "s", "L": "ms", "U": "us",
 
 def format_csv(table: pa.Table, has_header: bool = True) -> bytes:
     """Return `table` as UTF-8, with an apostrophe before text that would start a formula."""
-    names = escape_formulas(pa.array(table.column_names)).to_pylist()
+    names = _escape_column(pa.array(table.column_names)).to_pylist()
     columns = []
     for field, column in zip(table.schema, table.columns, strict=True):
         try:
-            columns.append(escape_formulas(_format_extension(field, column)))
+            columns.append(_escape_column(_format_extension(field, column)))
         except (pa.ArrowException, KeyError, ValueError):
             name = field.name
             message = f"CSV cannot hold the {column.type} column {name!r}. Write Parquet instead."
@@ -64,11 +67,23 @@ def _format_extension(field: pa.Field, column: pa.ChunkedArray) -> Any:
     return pa.array(texts, pa.string()).take(pc.index_in(ordinals, entries))
 
 
-def escape_formulas(column: Any) -> Any:
+def _escape_column(column: Any) -> Any:
     value_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
     if pa.types.is_primitive(value_type) or pa.types.is_decimal(value_type):
         return column
-    text = column.cast(value_type).cast(pa.string())
+    return escape_inner_formulas(escape_formulas(column.cast(value_type).cast(pa.string())), ",")
+
+
+def escape_inner_formulas(texts: Any, delimiter: str) -> Any:
+    """Put an apostrophe before a formula within a text. Quotes protect it only from `delimiter`."""
+    separator = f"[{_SEPARATORS.replace(delimiter, '')}]"
+    if not pc.any(pc.match_substring_regex(texts, separator + _INNER_FORMULA_PATTERN)).as_py():
+        return texts
+    pattern = re.compile(separator + _INNER_FORMULA)
+    return pa.array([x and pattern.sub(r"\g<0>'", x) for x in texts.to_pylist()], pa.string())
+
+
+def escape_formulas(text: Any) -> Any:
     is_formula = pc.and_not(
         pc.match_substring_regex(text, _FORMULA_PATTERN),
         pc.match_substring_regex(text, _NUMBER_PATTERN),
@@ -77,7 +92,9 @@ def escape_formulas(column: Any) -> Any:
 
 
 def remove_escapes(texts: pa.Array) -> pa.Array:
-    """Return the text for which `escape_formulas` writes each of `texts`."""
+    """Return the text for which the two escapes write each of `texts`."""
+    inner_escape = f"([{_SEPARATORS}])'({_INNER_FORMULA_PATTERN})"
+    texts = pc.replace_substring_regex(texts, inner_escape, r"\1\2")
     is_escaped = pc.and_(
         pc.starts_with(texts, "'"), pc.match_substring_regex(texts, _FORMULA_PATTERN)
     )

@@ -63,7 +63,15 @@ def find_column_range(design: Design, name: str) -> ColumnRange | None:
     low, high = (_round_end(design, name, x, digit_count) for x in (minimum, maximum))
     lower = _find_outer_end(design, name, low, minimum, low - high)
     upper = _find_outer_end(design, name, high, maximum, high - low)
-    return None if lower is None or upper is None else ColumnRange(lower, upper, ranges[0].typical)
+    if lower is None or upper is None:
+        return None
+    for power in _list_powers(design, name):  # fillna(log(x), 0) is finite beyond its pole
+        points = [0.0, *list_breakpoints(power)]
+        points = [x for x in points if lower <= x < low or high < x <= upper]
+        with suppress(EvaluationError):  # it has no curve
+            if points and np.isinf(evaluate_on_columns(power, {name: points})).any():
+                return None
+    return ColumnRange(lower, upper, ranges[0].typical)
 
 
 def _list_powers(design: Design, name: str) -> set[Expression]:

@@ -24,6 +24,7 @@ def multiply_fits(frequency: FitResult, severity: FitResult) -> FitResult:
     first, second = (_remove_term_options(load_model(fit)[0]) for fit in (frequency, severity))
     check_links(first, second)
     check_product_roles(first, second)
+    second = _rename_terms(second, first)
     taken = {item.name: item.expression for item in first.variables}
     variables = (
         x if taken.get(x.name, x.expression) == x.expression else replace(x, name=_rename(x.name))
@@ -59,6 +60,30 @@ def multiply_fits(frequency: FitResult, severity: FitResult) -> FitResult:
 
 def _rename(name: str) -> str:
     return f"{name} of severity"
+
+
+def _rename_terms(severity: Design, frequency: Design) -> Design:
+    """Rename each named term of `severity` whose name has another meaning in `frequency`."""
+    definitions, others = (x.specification.terms or {} for x in (severity, frequency))
+    taken = {*others, *dict(frequency.roles.column_types)}
+    names = {
+        name for name, text in definitions.items() if name in taken and others.get(name) != text
+    }
+
+    def rename_operands(name: str) -> str:
+        parts = (operand.partition("[") for operand in name.split(":"))
+        return ":".join((_rename(x) if x in names else x) + y + z for x, y, z in parts)
+
+    renamed = {rename_operands(name): text for name, text in definitions.items()}
+    return replace(
+        severity,
+        specification=replace(severity.specification, terms=renamed or None),
+        factors=tuple(replace(x, name=rename_operands(x.name)) for x in severity.factors),
+        variables=tuple(replace(x, name=rename_operands(x.name)) for x in severity.variables),
+        terms=tuple(replace(x, name=rename_operands(x.name)) for x in severity.terms),
+        splines={rename_operands(name): x for name, x in severity.splines.items()},
+        polynomials={rename_operands(name): x for name, x in severity.polynomials.items()},
+    )
 
 
 def _remove_term_options(design: Design) -> Design:

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
-from fewround.results.csv_output import escape_formulas
+from fewround.results.csv_output import escape_formulas, escape_inner_formulas
 from fewround.results.scoring import Scorer
 from fewround.tabular.csv_cells import CsvFormat, match_values
 from fewround.tabular.csv_labels import has_reformatted_dates, match_labels
@@ -78,7 +78,6 @@ class ScoredCsv:
         is_number = match_values(pc.utf8_trim_whitespace(texts), pattern)
         is_safe = pc.or_(is_number, pc.starts_with(texts, "'"))
         texts = pc.if_else(is_safe, texts, escape_formulas(texts))
-        # A spreadsheet that expects another delimiter would start a cell after it.
-        is_quoted = pc.or_(is_quoted, pc.match_substring_regex(texts, r"[,;\t|]\s*[=+\-@]"))
+        texts = escape_inner_formulas(texts, self.file.delimiter)
         quoted = pc.binary_join_element_wise('"', pc.replace_substring(texts, '"', '""'), '"', "")
         return pc.if_else(is_quoted, quoted, texts)

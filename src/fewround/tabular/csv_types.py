@@ -45,7 +45,8 @@ def convert_columns(file: CsvFile, csv_format: CsvFormat) -> tuple[pa.Table, str
             errors[name] = error
         if name not in converted or converted[name] is not None:
             del candidates[name]
-    mark = csv_format.decimal_mark or detect_decimal_mark(candidates.values(), file.delimiter)
+    delimiter = file.delimiter if file.columns[1:] else csv_format.delimiter
+    mark = csv_format.decimal_mark or detect_decimal_mark(candidates.values(), delimiter or "")
     calls = map_columns(
         lambda cells: convert_numbers(cells, mark, cells.name in csv_format.number_columns),
         candidates.values(),

@@ -86,3 +86,24 @@ def test_product_with_the_cost_of_one_claim_is_accepted(frequency):
         tariff = fewround.fit(ROWS, "I(predict(count) * predict(cost)) ~ cover", models=models)
         expected = (frequency.predict(ROWS) * severity.predict(ROWS)).sum()
         assert tariff.predict(ROWS).sum() == pytest.approx(expected, 1e-3)
+
+
+def test_stored_total_is_not_the_cost_of_one_claim():
+    rows = ROWS.assign(capped=ROWS.amount.clip(upper=500))
+    frequency = fewround.fit(rows, "claims ~ cover", exposure="years")
+
+    def evaluate_premium(response, **options):
+        options |= {"family": "gamma", "where": "claims > 0"}
+        severity = fewround.fit(rows, f"{response} ~ cover", **options)
+        return fewround.evaluate(frequency, rows, severity=severity, amount="amount")["expected"]
+
+    with pytest.raises(RefusalError, match="capped may be the total"):
+        evaluate_premium("capped")
+    expected = evaluate_premium("I(capped / claims)", weights="claims")
+    assert expected == pytest.approx(rows.capped.sum(), 1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a stored mean")
+def test_export_refuses_a_severity_of_a_stored_total():
+    with pytest.raises(RefusalError):
+        fit_frequency(*FREQUENCIES[0]).render_sql(fit_severity("amount", {}))

@@ -203,3 +203,18 @@ def test_product_of_splines_is_within_the_column_limit_of_postgresql(check_query
     formula = "y ~ bs(east, df=30, degree=1) * bs(north, df=30, degree=1)"
     fit = fewround.fit(rows, formula, family="gaussian", alpha=0.01)
     check_query(fit.render_sql(), rows.slice(0, 5), fit.predict(rows.slice(0, 5)), 1e-9)
+
+
+def test_partly_composed_label_gets_no_fallback(check_query):
+    rows = pa.table({"x": ["Orléans-Métropole", "other"] * 5, "y": range(10)})
+    fit = fewround.fit(rows, "y ~ C(x, fallback='other')")
+    labels = ["Orle\u0301ans-Me\u0301tropole", "Ce\u0301ret", "Céret", "Orléans-Me\u0301tropole"]
+    quotes = pa.table({"x": labels})
+    check_query(fit.render_sql(), quotes, [*fit.predict(quotes)[:3], np.nan])
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="PostgreSQL raises on overflow")
+def test_overflow_affects_only_its_row(check_query):
+    fit = fewround.fit(pa.table({"x": [1.0, 2, 3], "y": [1, 2, 4]}), "y ~ I(x * x)")
+    quotes = pa.table({"x": [1.0, 1e200]})
+    check_query(fit.render_sql(), quotes, predict_each_row(fit, quotes))

@@ -10,7 +10,7 @@ import pytest
 
 import fewround
 from fewround import RefusalError
-from fewround.expressions.nodes import list_columns
+from fewround.expressions.nodes import LATER_PERIOD_OPERATOR, list_columns
 from fewround.expressions.operators import OPERATORS
 from fewround.expressions.syntax import parse_expression
 from tests.support.exports import HOSTILE_NAME, create_table, predict_each_row, vary_rows
@@ -110,8 +110,13 @@ def test_expressions_cover_every_operator():
         return {node.operator}.union(*map(list_operators, node.arguments))
 
     covered = set().union(*(list_operators(parse_expression(text)) for text in EXPRESSIONS))
-    # The tests of whole models and of attachments have these.
-    assert set(OPERATORS) - covered == {"polynomial", "spline", "table_lookup", "predict"}
+    # The tests of whole models and of attachments have these. No saved design has a later period.
+    assert set(OPERATORS) - covered - {LATER_PERIOD_OPERATOR} == {
+        "polynomial",
+        "spline",
+        "table_lookup",
+        "predict",
+    }
 
 
 def test_declared_scale_rounds_the_column(check_query):

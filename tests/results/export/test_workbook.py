@@ -30,7 +30,7 @@ TABLE = create_table()
 CASES = {
     "area * C(n) + is_new": ({}, {"C(n)": "n"}),
     "0 + area + area:x": ({}, {}),
-    "area * bs(age, df=4) + cr(log(x), df=3) + I(x > 7.35)": ({"x": [7.35, 7.350000000000001]}, {}),
+    "area * bs(age, df=4) + cr(log(x), df=3) + I(x > 7.35)": ({"x": [7.35, 7.3500000000001]}, {}),
     "te(x, age, k=[3, 4]) + s(years, k=4)": ({}, {}),
     "C(fuel, missing='none') + C(area, fallback='B') + fillna(score, 0)": (
         {"area": ["E"]},

@@ -9,6 +9,8 @@ from fewround.errors import RefusalError
 from fewround.expressions.nodes import (
     Expression,
     create_constant,
+    iterate_nodes,
+    list_columns,
     list_summands,
     resolve_alternatives,
 )
@@ -171,15 +173,20 @@ def _is_total(severity: Roles, amount: Input, count: Input, selection: Roles) ->
 def check_single_claims(
     severity: Roles, amount: Input, count: Input, selection: Roles
 ) -> Steps[None]:
-    """Refuse a model of `amount` without exposure or offset, if a positive `count` is not 1.
+    """Refuse a model of a possible total without exposure or offset, unless each `count` is 1.
 
     The rows are those that `severity` selects in the evaluated data, or else those of `selection`.
     """
     if severity.exposure or severity.offset:
         return
-    if not (yield from _is_total(severity, amount, count, selection)):
+    assert severity.response is not None
+    has_claim, subject = create_claim_test(count), f"is {amount.name}, the total"
+    if _has_no_unit(severity, amount, count):  # its column may be in another table
+        has_response = create_call("not", create_call("isnull", severity.response.expression))
+        has_claim = create_call("and", has_claim, has_response)
+        subject = f"{severity.response.name} may be the total"
+    elif not (yield from _is_total(severity, amount, count, selection)):
         return
-    has_claim = create_claim_test(count)
     has_other_count = create_call("not_equal", count.expression, 1)
     for roles in (severity, selection):
         conditions = [has_claim, roles.where.expression] if roles.where else [has_claim]
@@ -189,14 +196,25 @@ def check_single_claims(
         )
         if other_row_count:
             message = (
-                f"The severity model's response is {amount.name}, the total of a row's claims, and"
-                f" {count.name} is not always 1, so it does not predict the cost of one claim."
+                f"The severity model's response {subject} of a row's claims, and"
+                f" {count.name} is not always 1, so it may not predict the cost of one claim."
                 " Divide it by the number of claims in that model's rows, as in I(amount / claims),"
                 " or I(amount / 1) for a table with one row for each claim."
             )
             raise RefusalError("invalid_model", message, ["severity"])
         if claim_row_count:
             return
+
+
+def _has_no_unit(severity: Roles, amount: Input, count: Input) -> bool:
+    """Return whether neither weights, a divisor nor `amount` relate the response to `count`."""
+    assert severity.response is not None
+    response = severity.response.expression
+    is_unrelated = {*list_columns(response)}.isdisjoint(
+        list_columns(amount.expression, count.expression)
+    )
+    is_quotient = any(node.operator == "divide" for node in iterate_nodes([response]))
+    return is_unrelated and not (severity.weights or is_quotient)
 
 
 def match_logarithms(

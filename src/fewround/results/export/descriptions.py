@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator, Sequence
 
+from fewround.protocol.schema import ColumnType
 from fewround.results.export.tariff import Tariff
 
 _PRODUCT = "Multiply the base by the policy's relativity in each table, and by any exposure."
@@ -24,6 +25,15 @@ def describe_pricing(tariffs: Sequence[Tariff]) -> Iterator[str]:
     entry = "the logarithm of the relativity" if has_ratios else "the effect"
     yield f"Between two rows of a curve, interpolate {entry} linearly."
     yield "Beyond the ends of a curve, take the nearest row."
+
+
+def describe_column_type(column_type: ColumnType) -> str | None:
+    """Return what must be done to a column's value before any table is read, if anything."""
+    if (scale := column_type.declared_scale) is not None:
+        return f"Round it to a multiple of {10.0**-scale:.15g}, and a tie to the even multiple."
+    if column_type.time_zone:
+        return f"Take its date and its time of day in the time zone {column_type.time_zone}."
+    return "Remove its trailing spaces." if column_type.is_padded else None
 
 
 def describe_error_bound(tariffs: Sequence[Tariff]) -> str:

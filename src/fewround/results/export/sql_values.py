@@ -244,6 +244,21 @@ def bind_label(query: Query, value: Value) -> Value:
     return replace(value, sql=query.bind_value(value.sql, "label"))
 
 
+def _test_mixed_accents(text: str, labels: Iterable[str]) -> str | None:
+    """Return whether `text` has both composed and decomposed accents of `labels`, if it can."""
+    marks, letters = set[str](), set[str]()
+    for label in labels:
+        if len(found := list(filter(unicodedata.combining, label))) > 1:
+            marks.update(found)
+            letters.update(label)
+    if not marks:
+        return None
+    forms = ((x, unicodedata.normalize("NFD", x)) for x in map(chr, range(0xC0, 0x3100)))
+    composed = "".join(x for x, form in forms if form != x and letters.issuperset(form))
+    classes = ("".join(sorted(marks)), composed)
+    return " AND ".join(f"{text} ~ '(?s)^.*[{item}].*$'" for item in classes if item)
+
+
 def map_labels(
     query: Query, value: Value, results: Mapping[Label, str], sql_type: str, name: str
 ) -> str:
@@ -271,7 +286,10 @@ def map_labels(
             for form in ("NFC", "NFD")
         }
         literals = {format_text(text): result for text, result in (texts | forms | texts).items()}
-        return query.map_keys(value.sql, literals, sql_type, name)
+        mapped = query.map_keys(value.sql, literals, sql_type, name)
+        if is_mixed := _test_mixed_accents(value.sql, forms):
+            query.reject_rows(f"{mapped} IS NULL AND {is_mixed}")
+        return mapped
     numbers = {label: x for label, x in results.items() if isinstance(label, int | float)}
     numbers = {float(str(normalize_label(x))): numbers[x] for x in numbers if x % 1} | numbers
     if any(abs(x) >= EXACT_INTEGER_LIMIT for x in numbers) and not any(x % 1 for x in numbers):

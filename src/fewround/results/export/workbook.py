@@ -7,17 +7,23 @@ import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from decimal import Decimal
 from typing import Any
 
 import xlsxwriter
 
 from fewround.errors import RefusalError
 from fewround.expressions.lookup_tables import summarize_table
+from fewround.expressions.lookups import LOOKUP_OPERATORS
 from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
 from fewround.model.average_levels import AVERAGE_LEVEL
 from fewround.protocol.aggregate import Label
 from fewround.results.effects import NULL
-from fewround.results.export.descriptions import describe_error_bound, describe_pricing
+from fewround.results.export.descriptions import (
+    describe_column_type,
+    describe_error_bound,
+    describe_pricing,
+)
 from fewround.results.export.sql_models import list_scoring_inputs
 from fewround.results.export.tariff import Tariff, TariffTable
 from fewround.results.merged_factors import UNLISTED_LEVEL
@@ -28,6 +34,8 @@ _MAXIMUM_NAME_LENGTH = 31  # of a sheet
 _MAXIMUM_COLUMN_WIDTH = 100
 _LARGEST_NUMBER_LABEL = 10**15 - 1  # a spreadsheet shows 15 digits
 _NULL_LABEL = "(null)"
+_MAXIMUM_EXPONENT = 700  # exp() of a larger magnitude is no normal float
+_MAXIMUM_UNCENTERED_EFFECT = 30
 
 Row = Sequence[Label]
 
@@ -41,7 +49,7 @@ class _Sheet:
 
 
 class _ExactFloat(float):
-    """XlsxWriter formats 16 digits, which would merge the two rows on the sides of a step."""
+    """XlsxWriter formats 16 digits, which are too few for some floats."""
 
     def __format__(self, _: str) -> str:
         return repr(float(self))
@@ -63,7 +71,14 @@ def render_workbook(tariffs: Sequence[Tariff]) -> bytes:
 
 
 def _summarize_tariffs(tariffs: Sequence[Tariff]) -> Iterator[Row]:
-    first, base = tariffs[0], sum(tariff.base for tariff in tariffs)
+    first, base = tariffs[0], sum(map(_compute_base, tariffs))
+    has_zeros = any(x.has_ratios and (x.entries == 0).any() for t in tariffs for x in t.tables)
+    if first.model.ratio_name and (has_zeros or abs(base) > _MAXIMUM_EXPONENT):
+        message = (
+            "The base or a relativity is beyond the range of a spreadsheet's numbers. Centre each"
+            " number of the formula, as in I(year(start) - 2030), or export the fit as SQL."
+        )
+        raise RefusalError("invalid_model", message)
     yield "Base", math.exp(base) if first.model.ratio_name else base
     yield "Link", first.fit.model.link
     yield "Exposure", exposure.name if (exposure := first.design.roles.exposure) else None
@@ -75,13 +90,49 @@ def _summarize_tariffs(tariffs: Sequence[Tariff]) -> Iterator[Row]:
         yield "Formula", tariff.fit.model.formula
         for name, text in (tariff.design.specification.terms or {}).items():
             yield "Named term", name, text
+        names = list_columns(*(item.expression for item in list_scoring_inputs(tariff.design)))
+        for name, column_type in tariff.design.roles.column_types:
+            if name in names and (sentence := describe_column_type(column_type)):
+                yield "Column", name, sentence
+
+
+def _choose_center(table: TariffTable) -> float:
+    """Return the value of the table's variable that the base includes: 0, unless that is remote."""
+    if table.variable is None or table.axes:
+        return 0
+    center = float(f"{table.variable.center:.4g}")
+    return center if abs(center * table.entries.item()) > _MAXIMUM_UNCENTERED_EFFECT else 0
+
+
+def _compute_base(tariff: Tariff) -> float:
+    """Return the base on the scale of the link, with each variable at its center."""
+    centers = ((table, _choose_center(table)) for table in tariff.tables)
+    return tariff.base + sum(x * table.entries.item() for table, x in centers if x)
+
+
+def _separate_steps(keys: Sequence[Any]) -> list[Any]:
+    """Move the numbers that a spreadsheet takes as equal apart. The shortest of them stays."""
+    groups: list[list[Any]] = []
+    for key in keys:
+        pair = (key, groups[-1][-1]) if groups else (key, None)
+        if all(isinstance(x, int | float) for x in pair) and math.isclose(*pair, rel_tol=1e-14):
+            groups[-1].append(key)
+        else:
+            groups.append([key])
+    separated = []
+    for group in groups:
+        anchor = min(group, key=lambda key: len(repr(key)))
+        unit = Decimal(1).scaleb(Decimal(str(anchor)).adjusted() - 13) if group[1:] else 0
+        offsets = (index - group.index(anchor) for index in range(len(group)))
+        separated += [float(Decimal(str(anchor)) + x * unit) if x else anchor for x in offsets]
+    return separated
 
 
 def _list_sheets(tariff: Tariff) -> Iterator[_Sheet]:
     yield from (_create_sheet(tariff, table) for table in tariff.tables)
     offsets = list_offset_tables(tariff.design)
     yield from (_create_offset_sheet(tariff, x) for x in offsets)
-    # The tables of an offset already have the values of its lookups.
+    # The tables of an offset already have the values of its lookups, but not those of their keys.
     is_tabulated = all(table.factor_names for table in offsets)
     lookups: dict[Expression, None] = {}
     for item in list_scoring_inputs(tariff.design):
@@ -92,10 +143,10 @@ def _list_sheets(tariff: Tariff) -> Iterator[_Sheet]:
                     " Export it as SQL, or fit a tariff with this prediction as its response."
                 )
                 raise RefusalError("invalid_model", message, [item.name])
-            if node.operator == "table_lookup":
-                lookups |= (
-                    {} if item == tariff.design.roles.offset and is_tabulated else {node: None}
-                )
+            has_sheet = item != tariff.design.roles.offset or not is_tabulated
+            if node.operator in LOOKUP_OPERATORS:
+                nodes = iterate_nodes([node] if has_sheet else node.arguments)
+                lookups |= {x: None for x in nodes if x.operator == "table_lookup"}
     yield from (_create_lookup_sheet(tariff, node) for node in lookups)
 
 
@@ -111,6 +162,12 @@ def _create_lookup_sheet(tariff: Tariff, node: Expression) -> _Sheet:
 def _create_sheet(tariff: Tariff, table: TariffTable) -> _Sheet:
     model, rows = tariff.model, list[Row]()
     variables = [table.variable.name] if table.variable else []
+    if center := _choose_center(table):
+        variables = [f"({variables[0]}) {'-' if center > 0 else '+'} {abs(center):.15g}"]
+    labels = [
+        dict(zip(keys, _separate_steps(keys) if axis.is_numeric else keys, strict=True))
+        for axis, keys in zip(table.axes, map(list, table.notes), strict=True)
+    ]
     for keys, entry in zip(
         itertools.product(*table.notes), table.entries.ravel().tolist(), strict=True
     ):
@@ -118,7 +175,8 @@ def _create_sheet(tariff: Tariff, table: TariffTable) -> _Sheet:
         notes = ["base"] * (not variables and all(key == axis.base for axis, key in pairs))
         notes += [x for by_key, key in zip(table.notes, keys, strict=True) for x in by_key[key]]
         notes += ["cannot be scored"] * math.isnan(entry)
-        rows.append([*map(_convert_key, keys), *variables, entry, "; ".join(notes) or None])
+        cells = (_convert_key(by_key[key]) for by_key, key in zip(labels, keys, strict=True))
+        rows.append([*cells, *variables, entry, "; ".join(notes) or None])
     names = [axis.name for axis in table.axes]
     columns = ["variable", "coefficient"] if variables else [_name_entries(tariff)]
     expressions = [model.get_expression(name) for name in names]

@@ -1,0 +1,34 @@
+# One price through every route, or none
+
+## Problem
+
+A rate review found that the query, the workbook and combined models agreed with `predict` on clean data, and gave other prices for
+ordinary column types and model forms. In each case the code listed what is wrong, and accepted the rest.
+
+## The query's types
+
+| Option | Result |
+|---|---|
+| Add each reported type to the list of rejected ones | The reports already had five more, among them domains and `HUGEINT` |
+| Accept only the one type of the fit | It would refuse a float postcode that the fit itself declared as text, and dates in place of ISO text |
+| List the accepted types of each kind, with one conversion for each (chosen) | The differential test, 40 drawn models on 20 column types, finds no row with two prices |
+
+- `pg_typeof(COALESCE(x, NULL))` gives a domain's base type in PostgreSQL, and is valid in DuckDB. An enum has its own name in PostgreSQL, so the query looks it up in `pg_type`, which DuckDB also has.
+- All type tests are columns of one subquery. With a scalar subquery for each use, two numeric columns already needed six.
+- `posix/CET` avoids PostgreSQL's abbreviation, but DuckDB does not know it. `Europe/Brussels` works in both.
+- DuckDB rounds `TIMESTAMP_NS` up in `CAST`, in `date_trunc` and in a cast to `DATE`. Only its text keeps the day.
+- A wrong guess: the 1,802 columns of a spline product were not bound values. The query with 62 bound splines failed with the same number, which is that of its sum's references.
+
+## Roles without rows
+
+`evaluate` compares an offset with the claim count in the rows. `export`, `tables` and the parser have only saved fits, in which
+`offset = "log_claims"` and `offset = "log_sum_insured"` are the same. So the design must state the unit: by `exposure`, or by a response that is a quotient.
+
+A severity without any offset or exposure, such as `cost ~ cover`, stays accepted. It is the usual model of a table with one row for each claim, and the saved fit of a
+stored total is the same document. That remains a known issue of `export` and `tables`.
+
+## Not changed
+
+- Beyond a curve's range, the tables take the nearest row. That is the rule of rating engines, and the workbook states it, but `predict` extrapolates.
+- PostgreSQL ends a query on an overflow. A guard on each product would double the references of every stage.
+- A cycle's window begins after its longest gap. A fix needs a statement of its first period.
