@@ -196,7 +196,8 @@ def test_csv_text_cannot_start_a_formula():
     content = format_csv(pa.table({"=a": text, "b": text.dictionary_encode()})).decode()
     header, *rows = csv.reader(io.StringIO(content, newline=""))
     assert header == ["'=a", "b"]
-    assert rows == [[cell, cell] for cell in [f"'{label}" for label in escaped] + unchanged]
+    expected = ["'" + label.replace("\t", "\t'") for label in escaped]  # a tab may start a cell
+    assert rows == [[cell, cell] for cell in expected + unchanged]
 
 
 def test_command_keeps_the_rows_and_columns_of_parquet(policies, frequency, run_predict):

@@ -218,3 +218,11 @@ def test_overflow_affects_only_its_row(check_query):
     fit = fewround.fit(pa.table({"x": [1.0, 2, 3], "y": [1, 2, 4]}), "y ~ I(x * x)")
     quotes = pa.table({"x": [1.0, 1e200]})
     check_query(fit.render_sql(), quotes, predict_each_row(fit, quotes))
+
+
+def test_duckdb_joins_no_stage_to_its_rows(databases):
+    rows = pa.table({"x": ["a", "b"] * 5, "n": range(10), "y": range(10)})
+    databases[0].load_table(rows)
+    query = f"EXPLAIN (FORMAT JSON) {fewround.fit(rows, 'y ~ x + n').render_sql()}"
+    plan = databases[0].connection.execute(query).fetchall()[0][1]
+    assert "PROJECTION" in plan and "x IS NOT DISTINCT FROM x" not in plan

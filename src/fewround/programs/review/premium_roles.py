@@ -181,13 +181,19 @@ def check_single_claims(
         return
     assert severity.response is not None
     has_claim, subject = create_claim_test(count), f"is {amount.name}, the total"
+    has_other_count = create_call("not_equal", count.expression, 1)
     if _has_no_unit(severity, amount, count):  # its column may be in another table
+        total = create_call("multiply", severity.response.expression, count.expression)
+        error = create_call("abs", create_call("subtract", total, amount.expression))
+        tolerance = create_call("multiply", create_call("abs", amount.expression), _ROW_TOLERANCE)
+        has_other_count = create_call(
+            "and", has_other_count, create_call("greater", error, tolerance)
+        )
         has_response = create_call("not", create_call("isnull", severity.response.expression))
         has_claim = create_call("and", has_claim, has_response)
         subject = f"{severity.response.name} may be the total"
     elif not (yield from _is_total(severity, amount, count, selection)):
         return
-    has_other_count = create_call("not_equal", count.expression, 1)
     for roles in (severity, selection):
         conditions = [has_claim, roles.where.expression] if roles.where else [has_claim]
         indicators = create_indicator(*conditions), create_indicator(*conditions, has_other_count)

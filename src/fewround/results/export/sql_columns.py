@@ -1,7 +1,7 @@
 """The stored columns in SQL: the types that a query accepts, and their values as in `predict`.
 
-A value of any other type is null, and its row gets no price. No cast can fail on a row, and none
-depends on the settings of the session or on the collation of the column.
+A row with a value of any other type gets no price. No price depends on the settings of the session
+or on the collation of the column.
 """
 
 from fewround.protocol.schema import ColumnType
@@ -72,7 +72,7 @@ def _read_number(query: Query, name: str, column_type: ColumnType) -> Value:
 
 def _read_boolean(query: Query, name: str) -> Value:
     text = f"lower({_cast_text(query.read_column(name, 'BOOLEAN'))})"
-    is_word = f"({_test_text_type(query, name)} OR {query.test_column_type(name, 'boolean')})"
+    is_word = query.test_column_type(name, f"{_TEXT_TYPES}|boolean")
     branches = [
         (f"{is_word} AND {text} IN ('true', 'false', '1', '0')", f"{text} IN ('true', '1')"),
         (
@@ -85,8 +85,8 @@ def _read_boolean(query: Query, name: str) -> Value:
 
 def _read_text(query: Query, name: str, column_type: ColumnType, accepts_times: bool) -> Value:
     text = _cast_text(query.read_column(name, TEXT))
-    label = f"rtrim({text}, ' ')" if column_type.is_padded else text
-    branches = [(_test_text_type(query, name), label)]
+    trimmed = f"rtrim({text}, ' ')" if column_type.is_padded else text
+    branches = [(query.test_column_type(name, _TEXT_TYPES), trimmed)]
     if column_type.is_declared:  # otherwise a number may have lost its leading zeros
         branches += [(query.test_column_type(name, "boolean"), text)]
         branches += [(query.test_column_type(name, _NUMBER_TYPES), _spell_number(query, name))]
@@ -94,6 +94,9 @@ def _read_text(query: Query, name: str, column_type: ColumnType, accepts_times: 
         is_time = query.test_column_type(name, f"{_LOCAL_TIME_TYPES}|{_NANOSECOND_TYPE}")
         label = f"replace(regexp_replace({text}, '( 00:00)?:00$', ''), ' ', 'T')"
         branches += [(is_time, format_case([(f"{text} ~ '{_WHOLE_SECOND}'", label)]))]
+    is_listed = " OR ".join([*(test for test, _ in branches), query.test_enum_type(name)])
+    query.reject_rows(f"{query.refer_to_column(name)} IS NOT NULL AND ({is_listed}) IS NOT TRUE")
+    branches += [("TRUE", trimmed)]
     return Value("text", _convert_by_type(query, name, branches), order=column_type.order or ())
 
 
@@ -121,8 +124,7 @@ def _read_time(query: Query, name: str, column_type: ColumnType) -> Value:
         instant = f"CAST({column} AS TIMESTAMPTZ) AT TIME ZONE 'UTC'"
         branches += [(query.test_column_type(name, _INSTANT_TYPE), instant)]
     if not column_type.has_local_zone:
-        is_nanosecond = query.test_column_type(name, _NANOSECOND_TYPE)
-        is_text = f"{_test_text_type(query, name)} OR {is_nanosecond}"
+        is_text = query.test_column_type(name, f"{_TEXT_TYPES}|{_NANOSECOND_TYPE}")
         branches += [
             (query.test_column_type(name, _LOCAL_TIME_TYPES), f"CAST({column} AS TIMESTAMP)"),
             (is_text, format_time_parser(_cast_text(column))),
@@ -135,7 +137,3 @@ def _read_time(query: Query, name: str, column_type: ColumnType) -> Value:
 
 def _cast_text(column: str) -> str:
     return f'(CAST({column} AS TEXT) COLLATE "C")'
-
-
-def _test_text_type(query: Query, name: str) -> str:
-    return query.test_column_type(name, _TEXT_TYPES, includes_enums=True)

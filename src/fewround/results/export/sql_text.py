@@ -109,18 +109,20 @@ class Query:
     def refer_to_column(self, name: str) -> str:
         return f"p.{format_name(name)}"
 
-    def test_column_type(self, name: str, pattern: str, includes_enums: bool = False) -> str:
-        """Return whether the name of the column's type matches, which is evaluated once.
-
-        COALESCE turns a domain of PostgreSQL into its base type.
-        """
-        type_name = f"CAST(pg_typeof(COALESCE(t.{format_name(name)}, NULL)) AS TEXT)"
-        condition = f"{type_name} ~ '^({pattern})$'"
-        if includes_enums:
-            enums = "SELECT format_type(oid, NULL) FROM pg_catalog.pg_type WHERE typtype = 'e'"
-            condition += f" OR ({type_name} IN ({enums})) IS TRUE"
+    def test_column_type(self, name: str, pattern: str) -> str:
+        """Return whether the name of the column's type matches, which is evaluated once."""
+        condition = f"{_format_type_name(name)} ~ '^({pattern})$'"
         alias = self._type_tests.setdefault(condition, f"test_{len(self._type_tests) + 1}")
         return f"column_types.{alias}"
+
+    def test_enum_type(self, name: str) -> str:
+        """Return whether the column is an enum of PostgreSQL. It is only for `reject_rows`.
+
+        With the catalog's join before them, DuckDB runs the stages ten times slower.
+        """
+        enums = "SELECT format_type(oid, NULL) FROM pg_catalog.pg_type WHERE typtype = 'e'"
+        type_name = f"SELECT {_format_type_name(name)} FROM {self._table} AS t LIMIT 1"
+        return f"(SELECT ({type_name}) IN ({enums}))"
 
     def bind_value(self, sql: str, name: str = "value") -> str:
         """Return a short reference to `sql`, which is then computed once for each row."""
@@ -170,8 +172,6 @@ class Query:
             result = format_case(((condition, "NULL") for condition in self._rejections), result)
         name = format_name(column_name)
         lines = [f"SELECT p.*, {result} AS {name}", f"FROM {self._table} AS p"]
-        lines.append(format_comment(f"If the table has a column {name} already, this is an error."))
-        lines.append(f"JOIN (SELECT TRUE AS {name}) AS new_column ON {name}")
         if tests := _indent_lines(",\n".join(f"{x} AS {y}" for x, y in self._type_tests.items())):
             source = f"FROM {self._table} AS t LIMIT 1"
             lines.append(f"CROSS JOIN (SELECT\n  {tests}\n{source}) AS column_types")
@@ -181,7 +181,14 @@ class Query:
                 opening = "CROSS JOIN LATERAL (WITH evaluated_once AS (SELECT 1) SELECT"
                 lines.append(f"{opening}\n  {columns}\n) AS s{stage}")
             lines += self._joins[stage]
+        lines.append(format_comment(f"If the table has a column {name} already, this is an error."))
+        lines.append(f"JOIN (SELECT TRUE AS {name}) AS new_column ON {name}")
         return "\n".join(lines) + "\n"
+
+
+def _format_type_name(name: str) -> str:
+    """COALESCE turns a domain of PostgreSQL into its base type."""
+    return f"CAST(pg_typeof(COALESCE(t.{format_name(name)}, NULL)) AS TEXT)"
 
 
 def _format_pairs(results: Mapping[str, str], sql_type: str) -> str:
