@@ -94,6 +94,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Impact analysis](impact-analysis.md) | Current |
 | [Attachments: tables, graphs and fits by digest](attachments.md) | Current |
 | [One query for two databases, and a workbook with a bound](export.md) | Current |
+| [One price through every route, or none](one-price.md) | Current |
 | [The commit protocol of scoring in place](scoring-in-place.md) | Current |
 | [The average level of a factor with credibility](average-level.md) | Current |
 | [Declared roles of a pure premium](declared-premium-roles.md) | Current |
@@ -230,6 +231,7 @@ replaced by a statement of the user.
 | [Estimation](bugs/estimation) | Current |
 | [Reports, tables and comparisons](bugs/reviews) | Current |
 | [Drains, vacuums, erasures and outputs](bugs/copies) | Current |
+| [Prices, exports and combined models](bugs/prices) | Current |
 | [The store](bugs/store) | Current |
 | [Tables and shared storage](bugs/tables) | Current |
 | [Lists of several finds](bugs/mixed) | See [the known issues of 0.5.0](known-issues-0.5.0.md) |

@@ -80,6 +80,11 @@ Holds are no longer part of results:
 
 ## Prices
 
+- `results/export/test_sql_expressions.py`: the refusal of `hash(area)` says "only for numbers", since fractions now have a hash. The test of all operators leaves out `later_period`, which only a refit's passes have.
+- `results/export/test_workbook.py`: the row just above the step at 7.35 is 7.3500000000001 instead of the adjacent float, since the workbook's rows must differ for a spreadsheet.
+- `results/test_scoring.py`: a formula after a tab gets a second apostrophe, since a tab may start a cell.
+- `tabular/test_table_files.py`: the file with `1.125` has a second column. A file of one column has no delimiter that shows its decimal mark, and a new test requires its refusal.
+
 ## Wide factors
 
 - `test_refit_in_which_every_graph_label_is_new_is_verified` lost its xfail mark.

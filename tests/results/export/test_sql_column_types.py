@@ -1,5 +1,6 @@
 """Whatever its column types, a row has the price of `predict` in both databases, or none."""
 
+import re
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
@@ -225,4 +226,4 @@ def test_duckdb_joins_no_stage_to_its_rows(databases):
     databases[0].load_table(rows)
     query = f"EXPLAIN (FORMAT JSON) {fewround.fit(rows, 'y ~ x + n').render_sql()}"
     plan = databases[0].connection.execute(query).fetchall()[0][1]
-    assert "PROJECTION" in plan and "x IS NOT DISTINCT FROM x" not in plan
+    assert "PROJECTION" in plan and not re.search(r"predictor_\d+ IS NOT DISTINCT FROM", plan)
