@@ -115,6 +115,16 @@ def test_restart_on_sqlite_with_one_worker_that_kept_running_needs_a_confirmatio
     cluster, was_paused
 ):
     """An old image of the store would see the same workers."""
+    leave_one_worker(cluster, was_paused)
+    cluster.restart("coordinator-1")
+    wait_until(lambda: read_status_error(cluster) != "unreachable")
+    wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
+    assert read_status_error(cluster) == "starting"
+    cluster.run_command("store", "confirm")
+    assert read_status_error(cluster) is None
+
+
+def leave_one_worker(cluster, was_paused):
     if was_paused:
         cluster.pause("w0")
         time.sleep(3)
@@ -122,12 +132,6 @@ def test_restart_on_sqlite_with_one_worker_that_kept_running_needs_a_confirmatio
         cluster.run_command(*FIT[:-1])
     cluster.kill("w1")
     time.sleep(3 * was_paused)
-    cluster.restart("coordinator-1")
-    wait_until(lambda: read_status_error(cluster) != "unreachable")
-    wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
-    assert read_status_error(cluster) == "starting"
-    cluster.run_command("store", "confirm")
-    assert read_status_error(cluster) is None
 
 
 def wait_for_ready_worker(cluster):
@@ -148,13 +152,7 @@ def test_restart_on_etcd_with_one_worker_that_kept_running_needs_a_confirmation(
     cluster, was_paused
 ):
     """An old image of etcd would see the same workers."""
-    if was_paused:
-        cluster.pause("w0")
-        time.sleep(3)
-        cluster.resume("w0")
-        cluster.run_command(*FIT[:-1])
-    cluster.kill("w1")
-    time.sleep(3 * was_paused)
+    leave_one_worker(cluster, was_paused)
     restart_coordinators(cluster)
     wait_for_ready_worker(cluster)
     assert read_status_error(cluster) == "starting"
