@@ -25,6 +25,9 @@ The set changes in two writes. The first has both sets, and both must acknowledg
 
 Submissions, cancellations, refusals, drains and retirements need no quorum, because operators use them while workers are down. At first a retirement did need it, and the last dead worker could not be retired.
 
+At first every response waited for the last decision, and a new holder joined the set up to 0.1 s after its commit. A fault test then could not read a model while all workers were paused,
+and the stop of the first holder blocked writes beside a second one. So a listing waits for only 0.5 s, and a commit's answer follows the change of the set.
+
 ## The cost in availability
 
 | Case | 0.6.0 | Now |

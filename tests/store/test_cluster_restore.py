@@ -245,6 +245,14 @@ def test_write_waits_for_paused_workers_and_a_confirmation_replaces_them(cluster
     assert create_later_dataset(cluster) is None
 
 
+def test_listing_does_not_wait_for_a_write_that_no_worker_has_saved(cluster):
+    for name in ("w0", "w1"):
+        cluster.pause(name)
+    body = {"name": "filing", "snapshot": "latest"}
+    assert read_error_code(cluster, "/v1/datasets/claims/tags", body) == "too_few_workers"
+    assert read_status_error(cluster) is None
+
+
 @pytest.mark.parametrize("worker_count", [3])
 def test_detected_old_store_stays_refused_without_the_worker_that_revealed_it(cluster, tmp_path):
     cluster.kill("w0")

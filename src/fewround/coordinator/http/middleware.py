@@ -179,7 +179,8 @@ def require_leader(route: Route, access: Access) -> Handler:
             else:
                 response = await route.handler(request, leader)
             if leader.is_serving and (access is Access.CURRENT or route.may_write):
-                await leader.acknowledgements.wait_for_decisions()
+                is_required = _confirms_decision(request, route, leader)
+                await leader.acknowledgements.wait_for_decisions(is_required)
             if not route.may_write:  # it may have waited for an hour
                 check_reloaded_token()
                 _check_subjects(request, route, leader)
@@ -190,6 +191,15 @@ def require_leader(route: Route, access: Access) -> Handler:
         return response
 
     return handle_request
+
+
+def _confirms_decision(request: web.Request, route: Route, leader: Leader) -> bool:
+    """Return whether the response may answer a write or hand out a result, unlike a listing."""
+    if (job_id := request.match_info.get("job_id")) and not route.has_receipt:
+        return (
+            job_id in leader.repository.jobs and leader.repository.jobs[job_id].status == "complete"
+        )
+    return route.may_write or bool(request.match_info.keys() & {"run_id", "delivery"})
 
 
 async def _handle_write(request: web.Request, route: Route, leader: Leader) -> web.StreamResponse:
@@ -213,7 +223,7 @@ async def _handle_write(request: web.Request, route: Route, leader: Leader) -> w
         receipt_id = compute_receipt_id(submitter.name, ascii(request_id), route.method, route.path)
         if repository.has_receipt(receipt_id):
             repository.repeat_decision()
-    write = ClientRequest(check_write, receipt_id)
+    write, revision = ClientRequest(check_write, receipt_id), repository.decision_revision
     try:
         with attribute_writes(write):
             response = await route.handler(request, leader)
@@ -226,7 +236,7 @@ async def _handle_write(request: web.Request, route: Route, leader: Leader) -> w
         raise
     if receipt_id:
         await repository.save_receipt(receipt_id)
-    if route.has_receipt and leader.is_serving:
+    if (route.has_receipt or repository.decision_revision != revision) and leader.is_serving:
         await leader.acknowledgements.update_quorum()
     return response
 

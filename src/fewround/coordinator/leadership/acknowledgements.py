@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable, Set
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import NoReturn
 
 from fewround.coordinator.connections.worker_settings import WorkerSettings
@@ -29,6 +29,7 @@ _RECORD_NAME = "all/"
 _CHECK_SECONDS = 0.1
 _RETRANSMISSION_SECONDS = 1.0
 _CHANGE_TIMEOUT_SECONDS = 2.0
+_LISTING_TIMEOUT_SECONDS = 0.5
 _RESPONSE_TIMEOUT_SECONDS = 20.0  # below the time after which a client repeats a stalled request
 
 
@@ -83,15 +84,20 @@ class Acknowledgements:
             if not can_confirm_write([quorum], followers):
                 raise _create_error(quorum, followers)
 
-    async def wait_for_decisions(self) -> None:
-        """Return once a quorum has saved the revision of the last decision, or raise `ApiError`."""
+    async def wait_for_decisions(self, is_required: bool) -> None:
+        """Return once a quorum has saved the revision of the last decision.
+
+        If it does not, raise `ApiError` if that `is_required`, and else return after a short wait.
+        """
         revision = self._repository.decision_revision
-        deadline = time.monotonic() + _RESPONSE_TIMEOUT_SECONDS
-        while not self._poll_revision(revision):
-            self.check_followers()
-            if time.monotonic() > deadline:
-                raise _create_error(self.quorums[0], self._list_savers(revision))
-            await _wait_for_event(self._has_reply)
+        timeout = _RESPONSE_TIMEOUT_SECONDS if is_required else _LISTING_TIMEOUT_SECONDS
+        deadline = time.monotonic() + timeout
+        with nullcontext() if is_required else suppress(ApiError):
+            while not self._poll_revision(revision):
+                self.check_followers()
+                if time.monotonic() > deadline:
+                    raise _create_error(self.quorums[0], self._list_savers(revision))
+                await _wait_for_event(self._has_reply)
 
     async def maintain_quorum(self, is_serving: Callable[[], bool]) -> NoReturn:
         """Follow the holders and their connections, and spread decisions that nobody awaits."""
@@ -102,7 +108,7 @@ class Acknowledgements:
                 await self._advance_change()
 
     async def update_quorum(self) -> None:
-        """Finish any change that is due, so that a drained worker can be stopped at once."""
+        """Finish any change that is due, so that a worker can stop after a drain or a commit."""
         deadline = time.monotonic() + _CHANGE_TIMEOUT_SECONDS
         while await self._advance_change() and time.monotonic() < deadline:
             if not self._poll_revision(self._change_revision):
