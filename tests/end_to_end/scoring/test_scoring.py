@@ -150,6 +150,14 @@ def test_model_with_attachments_and_a_fallback_is_scored(cluster, fit):
     assert result["fallback_row_counts"] == {"C(band, fallback=8)": len(TABLE) - len(rows)}
 
 
+def test_defaults_of_an_inner_fit_are_counted(cluster):
+    inner = fewround.fit(TABLE, "claims ~ lookup(region, {'east': 2}, default=1)")
+    outer = fewround.fit(TABLE, "claims ~ offset(log(predict(old)))", models={"old": inner})
+    result = cluster.client.predict(outer, dataset="claims", output_dataset="defaults")
+    row_count = pc.sum(pc.not_equal(TABLE["region"], "east")).as_py()
+    assert result["default_row_counts"] == {"lookup(region) in predict(old)": row_count}
+
+
 def test_name_is_written_once_unless_it_is_overwritten(cluster, fit):
     job_ids = [submit_scoring(cluster, fit, "once", idempotency_key=key) for key in "aab"]
     assert job_ids[0] == job_ids[1]

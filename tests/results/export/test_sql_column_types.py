@@ -1,6 +1,5 @@
 """Whatever its column types, a row has the price of `predict` in both databases, or none."""
 
-import re
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 
@@ -13,7 +12,7 @@ import pytest
 import fewround
 from fewround import RefusalError
 from fewround.results.scoring import Scorer
-from tests.support.exports import predict_each_row
+from tests.support.exports import create_table, predict_each_row
 
 ROW_COUNT = 240
 MIDNIGHTS = [datetime(2023, 12, 31) + timedelta(days) for days in (0, 1, 60, 183, 184)]
@@ -222,8 +221,9 @@ def test_overflow_affects_only_its_row(check_query):
 
 
 def test_duckdb_joins_no_stage_to_its_rows(databases):
-    rows = pa.table({"x": ["a", "b"] * 5, "n": range(10), "y": range(10)})
+    rows = create_table()
     databases[0].load_table(rows)
-    query = f"EXPLAIN (FORMAT JSON) {fewround.fit(rows, 'y ~ x + n').render_sql()}"
+    query = fewround.fit(rows, "claims ~ area + x", exposure="years").render_sql()
+    query = f"EXPLAIN (FORMAT JSON) SELECT sum(prediction) FROM ({query})"
     plan = databases[0].connection.execute(query).fetchall()[0][1]
-    assert "PROJECTION" in plan and not re.search(r"predictor_\d+ IS NOT DISTINCT FROM", plan)
+    assert "PROJECTION" in plan and "years IS NOT DISTINCT FROM years" not in plan
