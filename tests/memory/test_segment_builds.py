@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 from fewround.columns.construction import count_column_bytes
+from fewround.segments import builder as builder_module
 from fewround.segments import packer, sparse
 from fewround.segments.buffers import CHECKSUM_BYTES
 from fewround.segments.format import SegmentHints, SegmentMismatchError
@@ -104,3 +105,17 @@ def test_part_with_many_flags_fits_the_memory_of_its_builder():
     assert segment.merged_row_count > 0.99 * 2**18
     for part in segment.parts:
         assert sum(map(count_column_bytes, part.columns.values())) < 1.5 * memory_bytes
+
+
+def test_rows_that_exceed_the_smallest_tables_are_refused_after_a_small_sample(monkeypatch):
+    monkeypatch.setattr(builder_module, "_MAXIMUM_SAMPLE_BYTES", 2**20)
+    columns = {f"x{n}": np.random.default_rng(n).random(2**9) for n in range(400)}
+    builder = MemoryBuilder(SegmentHints(key_names=frozenset(columns)))
+    (batch,) = create_batches(pa.table(columns), "block")
+
+    def add_batch():
+        with pytest.raises(MemoryError, match="key columns exceed"):
+            builder.add_batch(batch)
+
+    build_segment(create_batches(pa.table({"x0": columns["x0"]}), "block"))
+    assert measure_allocations(add_batch).peak_bytes < 2**25

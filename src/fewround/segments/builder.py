@@ -6,7 +6,7 @@ from contextlib import suppress
 import numpy as np
 from numpy.typing import NDArray
 
-from fewround.columns.construction import slice_column
+from fewround.columns.construction import count_column_bytes, slice_column
 from fewround.protocol.rows import Batch, Column
 from fewround.segments.buffers import OutputFile
 from fewround.segments.codes import (
@@ -20,6 +20,7 @@ from fewround.segments.roles import SAMPLE_ROW_COUNT, choose_roles
 from fewround.segments.scratch import Scratch
 
 DEFAULT_MEMORY_BYTES = 2**31
+_MAXIMUM_SAMPLE_BYTES = 2**26  # of the first batches, apart from the last of them
 
 
 class SegmentBuilder:
@@ -56,6 +57,7 @@ class SegmentBuilder:
         self._hints = hints
         self._plan = plan
         self._first_batches: list[Batch] = []  # until they are enough to choose the roles
+        self._first_bytes = 0
         self._first_types: Mapping[str, Column] = {}
         self._packer: Packer | None = None
 
@@ -69,7 +71,7 @@ class SegmentBuilder:
         if self._packer is None and self._start_with_plan(batch):
             return
         if self._packer is None and self._keep_first_batch(batch):
-            if self.row_count >= SAMPLE_ROW_COUNT:
+            if self.row_count >= SAMPLE_ROW_COUNT or self._first_bytes >= _MAXIMUM_SAMPLE_BYTES:
                 self._get_packer()
         else:
             packer = self._get_packer()
@@ -107,6 +109,7 @@ class SegmentBuilder:
         except SegmentMismatchError:
             return False
         self._first_batches.append(batch)
+        self._first_bytes += sum(map(count_column_bytes, batch.columns.values()))
         return True
 
     def _get_packer(self) -> Packer:

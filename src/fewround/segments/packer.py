@@ -35,6 +35,7 @@ _MAXIMUM_CHARACTER_COUNT = 2**26  # of the labels of all columns
 _MAXIMUM_ENTRY_COUNT = 2**21
 _MAXIMUM_SPARSE_SHARE = 0.5
 _MAXIMUM_NODE_COUNT = 2**21  # beyond it, all records are packed and the trie starts again
+_MAXIMUM_WORD_COUNT = 384  # of a record; the smallest tiles and merge table take 1.3 MiB for each
 _MAXIMUM_EXPANSION = 2  # the rows for each slot of a segment whose rows are merged again
 
 
@@ -216,6 +217,8 @@ class Packer:
     def _create_encoder(self, columns: Mapping[str, Column]) -> TileEncoder:
         codes = {name: coder.encode_column(columns[name]) for name, coder in self._coders.items()}
         self._format.allocate_bits(codes)
+        if self._format.word_count > _MAXIMUM_WORD_COUNT:
+            raise MemoryError(f"A row's key columns exceed {4 * _MAXIMUM_WORD_COUNT} bytes.")
         self._flow.update_format(sum(coder.count_row_bytes() for coder in self._coders.values()))
         return TileEncoder(self._format, codes)
 

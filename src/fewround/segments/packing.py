@@ -34,7 +34,6 @@ from fewround.segments.roles import MAXIMUM_CLASS_COUNT
 from fewround.segments.staging import Staging
 
 _CHUNK_SLOT_COUNT = 2**18
-_MINIMUM_PLANE_BYTES = 2**21  # a plane takes whole huge pages
 
 
 def pack_records(
@@ -137,8 +136,7 @@ def _extract_codes(
     match record_format.fields[key]:
         case [Field(word, 0, 0, 32)] if word in staging.planes and dtype == np.uint32:
             return staging.planes[word][:count]
-    is_small = count * dtype.itemsize < _MINIMUM_PLANE_BYTES
-    plane = np.empty(count, dtype) if is_small else staging.allocate_plane().view(dtype)
+    plane = staging.allocate_plane().view(dtype)
     codes = plane[:count] if len(plane) >= count else np.empty(count, dtype)
     record_format.extract_codes(staging.planes, *key, codes)
     return codes

@@ -10,7 +10,7 @@ from numpy.typing import DTypeLike, NDArray
 _HUGE_PAGE_MINIMUM_BYTES = 2**22
 
 
-def allocate_untouched(length: int, dtype: DTypeLike) -> NDArray[Any]:
+def allocate_untouched(length: int, dtype: DTypeLike, has_huge_pages: bool = True) -> NDArray[Any]:
     """Return aligned zeros, which take memory only where they are used."""
     byte_count = length * np.dtype(dtype).itemsize
     try:
@@ -19,7 +19,7 @@ def allocate_untouched(length: int, dtype: DTypeLike) -> NDArray[Any]:
         raise MemoryError(f"Cannot map {byte_count} bytes.") from error
     if byte_count >= _HUGE_PAGE_MINIMUM_BYTES:
         with suppress(OSError):  # the kernel has no transparent huge pages
-            mapping.madvise(mmap.MADV_HUGEPAGE)
+            mapping.madvise(mmap.MADV_HUGEPAGE if has_huge_pages else mmap.MADV_NOHUGEPAGE)
     return np.frombuffer(mapping, dtype, length)
 
 
@@ -36,9 +36,11 @@ class Scratch:
             self._buffers.clear()
         self._limit_bytes = limit_bytes
 
-    def get_array(self, name: object, length: int, dtype: DTypeLike) -> NDArray[Any]:
+    def get_array(
+        self, name: object, length: int, dtype: DTypeLike, has_huge_pages: bool = True
+    ) -> NDArray[Any]:
         """Return an uninitialized array, which overwrites the previous one of this `name`."""
         byte_count = length * np.dtype(dtype).itemsize
         if name not in self._buffers or len(self._buffers[name]) < byte_count:
-            self._buffers[name] = allocate_untouched(byte_count, np.uint8)
+            self._buffers[name] = allocate_untouched(byte_count, np.uint8, has_huge_pages)
         return self._buffers[name][:byte_count].view(dtype)

@@ -11,6 +11,7 @@ from fewround.segments.scratch import Scratch
 
 MAXIMUM_PART_SIZE = 28_000_000  # with their padding, the fused kernel accepts 2**25
 _PLANE_LENGTH = 2 * MAXIMUM_PART_SIZE  # with room for the padding slots
+_HUGE_PLANE_COUNT = 48  # each takes whole huge pages, so further planes have small ones
 
 
 class Staging:
@@ -39,7 +40,8 @@ class Staging:
         if self._free_planes:
             return self._free_planes.pop()
         self._plane_count += 1
-        return self._scratch.get_array(self._plane_count, _PLANE_LENGTH, np.uint32)
+        has_huge_pages = self._plane_count <= _HUGE_PLANE_COUNT
+        return self._scratch.get_array(self._plane_count, _PLANE_LENGTH, np.uint32, has_huge_pages)
 
     def release_plane(self, plane: Words) -> None:
         self._free_planes.append(plane)
