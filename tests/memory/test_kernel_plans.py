@@ -30,10 +30,10 @@ class LimitedAccount(MemoryAccount):
     def __init__(self, available_bytes):
         super().__init__()
         self.count_available_bytes = lambda: available_bytes
-        self.reserve_memory = Mock(wraps=self.reserve_memory)
+        self.reserve_tables = Mock(wraps=self.reserve_tables)
 
     def count_reserved_bytes(self):
-        return sum(call.args[0] for call in self.reserve_memory.mock_calls)
+        return sum(call.args[0] for call in self.reserve_tables.mock_calls)
 
 
 @pytest.fixture(scope="module")
@@ -75,7 +75,7 @@ def test_plan_is_charged_or_replaced_by_the_plain_kernel(frames, monkeypatch, fo
     assert account.count_reserved_bytes() == account.part_cache.count_bytes() == 0
     account.count_available_bytes = lambda: 2**30
     for _ in ("planned", "cached"):
-        account.reserve_memory.reset_mock()
+        account.reserve_tables.reset_mock()
         np.testing.assert_allclose(compute_gradient(account, design, segment), expected, 1e-10)
         assert min(account.count_reserved_bytes(), account.part_cache.count_bytes()) >= table_bytes
     assert expand_part.call_count == len(segment.parts)
@@ -124,7 +124,7 @@ async def test_plans_take_the_bytes_of_columns_until_the_jobs_end(tmp_path, monk
         account.charge_part_cache()
         assert account.part_cache.count_bytes() + columns.capacity_bytes == capacity_bytes
     with account.activate(), Reservation() as first, Reservation() as second:
-        first.add_bytes(cache._BUILD_ALLOWANCE_BYTES + capacity_bytes)
+        first.add_bytes(cache._TABLE_ALLOWANCE_BYTES + capacity_bytes)
         assert account.part_cache.count_bytes() == columns.capacity_bytes == 0
         with pytest.raises(MemoryLimitError):
             second.add_bytes(1)

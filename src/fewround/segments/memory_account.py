@@ -92,7 +92,7 @@ class MemoryAccount:
         """Return the most that a pass may add to the reservations."""
         return _DEFAULT_AVAILABLE_BYTES
 
-    def reserve_memory(self, byte_count: int) -> AbstractContextManager[None]:
+    def reserve_tables(self, byte_count: int) -> AbstractContextManager[None]:
         return nullcontext()
 
     def charge_part_cache(self) -> None:
@@ -114,7 +114,7 @@ class Reservation(ExitStack):
             if excess_bytes > (available_bytes := self._account.count_available_bytes()):
                 message = f"A table needs {excess_bytes} bytes, and {available_bytes} are free."
                 raise MemoryLimitError("limit_exceeded", message)
-            self.enter_context(self._account.reserve_memory(excess_bytes))
+            self.enter_context(self._account.reserve_tables(excess_bytes))
         self._byte_count += byte_count
 
 

@@ -47,6 +47,7 @@ _BUFFER_NAMES = "main", "sparse"
 _RESIDENT_SHARE = 7 / 8  # of the cache, so that the columns of a night's rows still fit
 _PLAN_SHARE = 3 / 4  # of what segments and reservations leave, for the same reason
 _BUILD_ALLOWANCE_BYTES = 2**29  # beside the cache, for all reservations of a core
+_TABLE_ALLOWANCE_BYTES = 2**28  # of those; unlike a builder, a pass uses all that it reserves
 
 logger = structlog.get_logger()
 
@@ -75,6 +76,7 @@ class SegmentCache(MemoryAccount):
         self._reservations: list[
             int
         ] = []  # of each builder, and of a task's large items and tables
+        self._table_reservations: list[int] = []  # those of the tables alone
         self._dataset = ""  # of the segment that was used last
         self._lock = threading.Lock()  # of the division of the memory
         self.chooser = SegmentChooser()
@@ -155,8 +157,17 @@ class SegmentCache(MemoryAccount):
 
     def count_available_bytes(self) -> int:
         """A pass evicts no segment, which the next pass would have to read again."""
-        total_bytes = self._reader.cache.total_bytes + _BUILD_ALLOWANCE_BYTES
-        return total_bytes - self._count_resident_bytes() - sum(self._reservations)
+        free_bytes = self._reader.cache.total_bytes - self._count_resident_bytes()
+        return free_bytes + self._count_unused_allowance()
+
+    @contextmanager
+    def reserve_tables(self, byte_count: int) -> Iterator[None]:
+        self._table_reservations.append(byte_count)
+        with self.reserve_memory(byte_count):
+            try:
+                yield
+            finally:
+                self._table_reservations.remove(byte_count)
 
     def charge_part_cache(self) -> None:
         if self.part_cache.count_bytes() > UNCHARGED_CACHE_BYTES:
@@ -315,7 +326,14 @@ class SegmentCache(MemoryAccount):
         return _count_bytes(self._list_files())
 
     def _count_reserved_bytes(self) -> int:
-        return max(sum(self._reservations) - _BUILD_ALLOWANCE_BYTES, 0)
+        return max(-self._count_unused_allowance(), 0)
+
+    def _count_unused_allowance(self) -> int:
+        """It is negative if the reservations take bytes of the cache."""
+        return min(
+            _BUILD_ALLOWANCE_BYTES - sum(self._reservations),
+            _TABLE_ALLOWANCE_BYTES - sum(self._table_reservations),
+        )
 
     def _count_allowed_bytes(self) -> int:
         return int(_RESIDENT_SHARE * self._reader.cache.total_bytes)
