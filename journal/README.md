@@ -233,5 +233,6 @@ replaced by a statement of the user.
 | [Drains, vacuums, erasures and outputs](bugs/copies) | Current |
 | [Prices, exports and combined models](bugs/prices) | Current |
 | [The store](bugs/store) | Current |
+| [Requests, keys and tokens](bugs/requests) | Current |
 | [Tables and shared storage](bugs/tables) | Current |
 | [Lists of several finds](bugs/mixed) | See [the known issues of 0.5.0](known-issues-0.5.0.md) |

@@ -39,6 +39,16 @@ and the stop of the first holder blocked writes beside a second one. So a listin
 | A worker fails together with the only coordinator, with three workers and two replicas | Served after the restart | It waits for that worker, or for `store confirm` |
 | A cold start needs a worker that has lost its state directory | Served | `store confirm` |
 
+## The cost in time
+
+`benchmarks/coordination_time.py --workers 200 --files 1000 --cases fit --repeats 5` ran three times for each version, alternately, on four cores of a busy machine.
+The new version has this release's other fixes too. Emulated workers write no file, so real ones add one `fsync`. 800 workers were not measured.
+
+| Median seconds of each run | 0.6.0 | Now |
+|---|---|---|
+| From the last reply to the client's result | 0.046, 0.041, 0.038 | 0.108, 0.054, 0.052 |
+| The whole fit | 0.371, 0.309, 0.276 | 0.734, 0.291, 0.301 |
+
 ## What remains
 
 - Shared datasets add no worker to the set, since all their workers may be replaced at once. A cluster with only those has the rule of 0.6.0, and a strict `xfail` test.
