@@ -7,9 +7,9 @@ from collections.abc import Iterator
 import numpy as np
 
 from fewround.errors import RefusalError, abbreviate_names
-from fewround.model.design.saved import convert_to_working, load_saved_specification
+from fewround.model.design.saved import convert_to_working, load_model, load_saved_specification
 from fewround.model.design.strata import load_basis
-from fewround.model.frozen_effects import load_refitted_model
+from fewround.model.design.wide_terms import split_design
 from fewround.protocol.limits import (
     LIMIT_TITLES,
     clip_ratio,
@@ -317,7 +317,8 @@ def check_stored_sums(result: FitResult) -> Iterator[str]:
     last = manifest.rounds[-1]
     if last.read_row_count is None or manifest.refit is None:
         return
-    design = load_refitted_model(result)[0]
+    design = load_model(result)[0]
+    design = split_design(design).dense if result.wide else design  # its wide effects are frozen
     loaded = manifest.refit.basis and load_basis(design, manifest.refit.basis)
     if not loaded:
         yield "The last round used stored sums, but the manifest has no basis for its design."

@@ -8,21 +8,9 @@ from msgspec.structs import replace
 
 from fewround.coordinator.models import decisions
 from fewround.coordinator.models.holds import ChangeTrace, Step, apply_results
-from fewround.protocol.models import Change, Hold, ModelRecord, RunTarget
+from fewround.protocol.models import Change, Hold, RunTarget
 from fewround.protocol.night_names import split_night_name
-from fewround.protocol.specification import FitOptions, ModelSpecification
-
-MODEL = ModelRecord(
-    name="a",
-    dataset="claims",
-    id="id",
-    model=ModelSpecification(formula="y ~ x"),
-    options=FitOptions(),
-    design_from=None,
-    max_rate_change=0.05,
-    max_delivery_ratio=None,
-    keep_count=2,
-)
+from tests.support.model_records import MODEL
 
 
 def create_target(number, night=None):

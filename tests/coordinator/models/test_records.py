@@ -4,8 +4,8 @@ from fewround.coordinator.models import records
 from fewround.protocol.api import DatasetCreation
 from fewround.protocol.models import ModelResult, RunRecord, RunRequest, RunTarget
 from fewround.store.etcd import EtcdStore
-from tests.coordinator.models.test_decisions import MODEL
 from tests.support.etcd import run_etcd
+from tests.support.model_records import MODEL
 from tests.support.stores import open_repository, run_in_event_loop
 
 TARGET = {"snapshot": "snapshot", "position": (1, 0)}

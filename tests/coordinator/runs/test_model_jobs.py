@@ -12,8 +12,8 @@ from fewround.coordinator.runs import model_jobs
 from fewround.errors import RefusalError
 from fewround.protocol.models import RunRequest
 from fewround.store.sqlite import SqliteStore
-from tests.coordinator.models.test_decisions import MODEL
 from tests.support.leaders import commit_files, run_leader, wait_until
+from tests.support.model_records import MODEL
 from tests.support.stores import run_in_event_loop
 
 MODEL_COUNT = 5

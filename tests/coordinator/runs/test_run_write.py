@@ -13,8 +13,8 @@ from fewround.protocol.api import CommitRequest
 from fewround.protocol.models import RunRequest
 from fewround.store.interface import StoreFullError
 from fewround.store.sqlite import SqliteStore
-from tests.coordinator.models.test_decisions import MODEL
 from tests.support.leaders import run_leader, set_files, wait_until
+from tests.support.model_records import MODEL
 from tests.support.stores import create_status, open_repository, run_in_event_loop
 
 REQUEST = RunRequest(dataset="claims", commit=CommitRequest(name="night"), request_id="1" * 32)
