@@ -209,7 +209,7 @@ These decide nothing, and hold for the release that they examined.
 
 ## Bugs
 
-Each entry is one bug of 0.5.0 or earlier, with its cause and its fix. Many of those fixes refined an inference that a later decision has
+Each entry is one bug, with its cause and its fix. Many fixes of 0.5.0 or earlier refined an inference that a later decision has
 replaced by a statement of the user.
 
 | Area | Its fixes |

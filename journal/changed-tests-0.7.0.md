@@ -6,6 +6,10 @@ A test may change only as far as a changed rule requires. Each entry names the t
 
 - `results/test_scoring.py` and `store/test_repository.py` use version 7, instead of 6, as a format that is later than this release's.
 
+## Documentation
+
+- The README's limit of 900 words no longer counts its known issues, since every open bug needs a line there.
+
 ## Fits
 
 - `kernels/test_segment_sums.py`: `test_an_overflow_is_not_finite` is now `test_an_overflow_is_left_to_the_files_if_rows_were_subtracted`. A difference that is not finite
