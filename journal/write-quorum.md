@@ -28,6 +28,9 @@ Submissions, cancellations, refusals, drains and retirements need no quorum, bec
 At first every response waited for the last decision, and a new holder joined the set up to 0.1 s after its commit. A fault test then could not read a model while all workers were paused,
 and the stop of the first holder blocked writes beside a second one. So a listing waits for only 0.5 s, and a commit's answer follows the change of the set.
 
+One fault test restarts the only coordinator while one of three workers is paused, and others write with one of three. No rule allows both. That test uses `cluster up`, which now reads a paused
+worker's saved revision from its disk, and confirms the store only if it has that revision. In a deployment, that case waits.
+
 ## The cost in availability
 
 | Case | 0.6.0 | Now |

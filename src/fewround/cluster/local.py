@@ -109,11 +109,16 @@ def assign_zones(
 
 
 def confirm_store(cluster: LocalCluster) -> None:
-    """Waive the majority of members once every worker that still exists has reported."""
-    if not any(map(is_paused, cluster.list_nodes("worker"))):
-        client = Client(cluster.configuration_path, on_notice=lambda _: None)
-        if not client.get_status()["is_store_confirmed"]:
-            client.confirm_store()
+    """Waive the quorum once every worker that still exists has reported, or has no later state."""
+    paused = list(filter(is_paused, cluster.list_nodes("worker")))
+    client = Client(cluster.configuration_path, on_notice=lambda _: None)
+    if not client.get_status()["is_store_confirmed"]:
+        if paused:
+            from fewround.cluster.paused_workers import has_saved_revisions  # a slow import
+
+            if not has_saved_revisions(cluster, paused):
+                return
+        client.confirm_store()
 
 
 def stop_cluster(state_directory: str | Path) -> list[str]:
