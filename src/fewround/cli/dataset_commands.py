@@ -224,10 +224,9 @@ def run_dataset_missing(arguments: Namespace) -> int:
     if blocked := [file["path"] for file in document["blocked"]]:
         title = (
             f"Not listed, because {arguments.worker} has another file there, or is silent and may "
-            "have one. If the producer has "
-            "that file, deliver it from there to all holders and commit it. Otherwise it may be "
-            "damaged, or be an earlier snapshot's last copy: move it to the same path below "
-            "_retained/NAME/"
+            "have one. If the producer has that file, deliver it from there to all holders and "
+            "commit it. Otherwise it may be damaged: move it away, to the same path below "
+            "_retained/NAME/, since it may also be an earlier snapshot's last copy"
         )
         print_notice("\n".join(format_section(title, blocked)))
     return EXIT_FAILURE if lost or blocked else 0

@@ -70,6 +70,9 @@ def test_repair_of_both_replicas_keeps_a_committed_correction(tmp_path):
         expected = write_month(tmp_path, "w2", "m2", 2).read_bytes()
         commit_correction(cluster)
         cluster.recover()
+        blocked = cluster.client.find_missing_files("claims", "w1")["blocked"]
+        assert [file["path"] for file in blocked] == ["m2.parquet"]
+        cluster.client.vacuum_dataset("claims", 1)  # w1 had the first snapshot's last copy
         for worker in ("w2", "w1"):
             run_documented_steps(cluster, worker, cluster.data_root / worker / "claims")
             for holder in {"w2", worker}:

@@ -74,6 +74,8 @@ def test_a_worker_that_missed_a_correction_of_the_same_size_and_time(cluster):
     (block,) = cluster.client.get_dataset("claims")["uncommitted"]
     cluster.client.commit_dataset("claims", files={block["path"]: block["id"]}, incremental=True)
     cluster.recover()
+    assert cluster.run_command("dataset", "missing", "claims", "w0", exit_code=1).stdout == ""
+    cluster.client.vacuum_dataset("claims", 1)  # `old` was the first snapshot's last copy
     assert cluster.run_command("dataset", "missing", "claims", "w0").stdout == "w1\t#a.parquet\n"
     run_documented_steps(cluster, "w0", old.parent)
     assert old.read_bytes() == new.read_bytes()
