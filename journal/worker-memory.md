@@ -9,7 +9,7 @@ A core's `SegmentCache` is its `MemoryAccount`. It has the cache's capacity and 
 
 | Claim | When it gives way |
 |---|---|
-| A reservation: of a builder, of a large item from the disk, or of a pass's tables | It does not. A pass's is refused if it would evict a segment |
+| A reservation: of a builder, of a large item from the disk, or of a pass's tables | It does not. A pass has only 256 MiB of the allowance, and is refused if it would evict a segment |
 | Resident segments, with their Python strings | To the reservations of builders and items |
 | The fused kernel's plans, beyond 64 MiB | They have at most 3/4 of what is left, and only until the core's last job ends |
 | Columns | To all others |
@@ -30,6 +30,37 @@ A model with `C(month)` has a table of history nodes by month: 888 MiB for a tes
 
 Eviction by recency would give no hit to repeated passes over more plans than fit, so a model's latest plan goes first.
 A table is now filled in one pass over the nodes, and no longer in one for each class.
+
+## Peaks at full size
+
+`benchmarks/worker_memory.py` had two workers with a cache of 2 GiB. Each owned 400 million policy-months with claim notes, and held the other's as replicas.
+The figures are GiB of private memory in the larger worker, from one run each on a busy machine. Only row counts were checked.
+
+| Case | A pass has the whole allowance | It has half (chosen) |
+|---|---|---|
+| The commit, a frequency model and a retention model | 1.48 | 1.65 |
+| Three models with `C(month)` | 2.76 | 2.56 |
+| A negative binomial model, and a rate with weights | 2.99 | 3.08 |
+| Late claims in 12 of 36 months, and two refits | 3.25 | 3.14 |
+| One worker with all 800 million rows: frequency and retention | 3.32 | 3.12 |
+| The same with `C(month)` | Killed at the cap of 3.5 | 3.45 |
+
+The last case has little margin, and its bytes outside the account were not itemized. Rare flags, wide files, several cores and a real cgroup were not run at this size.
+
+## Cost
+
+`dense_workers.py --rows 2e7 --perils 5` alternated three times with the same commit without these changes. The figures are the worker's core-seconds: the median, and the range.
+Other work shared the machine, so runs of the same code differ by up to 50%.
+
+| Case | Without | With |
+|---|---|---|
+| A first commit, without and with a registered model | 3.3 (3.0 to 4.2) | 3.5 (3.0 to 3.9) |
+| The first fit | 0.17 (0.16 to 0.24) | 0.25 (0.20 to 0.25) |
+| A new formula | 0.12 (0.10 to 0.17) | 0.13 (0.10 to 0.15) |
+| Two nights | 0.40 and 0.48 (0.31 to 0.54) | 0.39 and 0.49 (0.37 to 0.50) |
+
+An earlier comparison with 0.6.0 included all other changes since that release, and shared its core with the run at full size. Commits took 1.11 to 1.16 times as long, a first fit 1.4 times,
+a new formula 1.19 times, one with `C(year)` 1.5 times, and nights 1.05 to 1.15 times. Both comparisons need a quiet machine.
 
 ## What is not charged
 
