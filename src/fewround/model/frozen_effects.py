@@ -16,12 +16,13 @@ from fewround.expressions.nodes import (
     create_column,
     create_constant,
     create_product,
+    list_columns,
 )
 from fewround.expressions.operands import EvaluationError, apply_function
 from fewround.expressions.operators import OPERATORS, Operator
 from fewround.expressions.times import convert_to_local_times
 from fewround.model.average_levels import find_open_factors
-from fewround.model.design.design import Design, Factor, Input
+from fewround.model.design.design import Design, Factor, Input, Roles
 from fewround.model.design.periods import (
     check_unseen_periods,
     find_latest_period,
@@ -30,6 +31,7 @@ from fewround.model.design.periods import (
 )
 from fewround.model.design.saved import load_model
 from fewround.model.design.selection import FROZEN_INPUT_PREFIX
+from fewround.model.design.text_labels import is_time_label
 from fewround.model.design.wide_terms import split_design
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
@@ -51,7 +53,9 @@ def freeze_design(design: Design, coefficients: FloatArray) -> Design:
     inputs = [design.roles.offset] if design.roles.offset else []
     for term, effects in zip(split.wide_terms, split.gather_effects(coefficients), strict=True):
         (index,) = term.factor_indices
-        expression = _create_effects(design.factors[index], effects, index in open_indices)
+        expression = _create_effects(
+            design.factors[index], effects, index in open_indices, design.roles
+        )
         inputs.append(Input(f"{FROZEN_INPUT_PREFIX} {term.name}", expression))
     total = functools.reduce(
         lambda left, right: Expression("add", (left, right)), (item.expression for item in inputs)
@@ -94,7 +98,7 @@ def thaw_design(frozen: Design, wide: Design) -> Design:
     )
 
 
-def _create_effects(factor: Factor, effects: FloatArray, is_open: bool) -> Expression:
+def _create_effects(factor: Factor, effects: FloatArray, is_open: bool, roles: Roles) -> Expression:
     """Return each row's effect. An unseen label has that of `predict`, or none if it refuses it.
 
     A factor `is_open` if it is one of `find_open_factors`.
@@ -105,9 +109,15 @@ def _create_effects(factor: Factor, effects: FloatArray, is_open: bool) -> Expre
         default, latest_index = float(effects[factor.fallback_index]), None
     # A `missing` label, or a graph's label without rows, may have another type than the column.
     is_text = 2 * sum(isinstance(level, str) for level in factor.levels) > len(factor.levels)
+    kinds = {name: item.kind for name, item in roles.column_types}
+    is_time = factor.expression.operator == "date" or (
+        all(kinds.get(name) in ("date", "timestamp") for name in list_columns(factor.expression))
+        and any(map(is_time_label, factor.levels[:2]))
+    )
     constants: list[Label] = [default if latest_index is None else 0.0]
     for level, effect in zip(factor.levels, effects.tolist(), strict=True):
-        constants += (level, effect) if isinstance(level, str) == is_text else ()
+        is_key = is_time_label(level) if is_time else isinstance(level, str) == is_text
+        constants += (level, effect) if is_key else ()
     total = Expression("lookup", (factor.expression,), tuple(constants))
     if latest_index is not None:
         settings = msgspec.json.encode(replace(factor, expression=ONE)).decode(), is_open

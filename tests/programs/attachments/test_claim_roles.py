@@ -107,3 +107,42 @@ def test_stored_total_is_not_the_cost_of_one_claim():
 def test_export_refuses_a_severity_of_a_stored_total():
     with pytest.raises(RefusalError):
         fit_frequency(*FREQUENCIES[0]).render_sql(fit_severity("amount", {}))
+
+
+def test_divisor_that_is_no_unit_hides_no_exposure():
+    burn = fit_frequency("I(claims / value)", {"offset": "log(years)"})
+    with pytest.raises(RefusalError, match="has no `exposure`"):
+        fewround.fit(ROWS, "claims ~ offset(log(predict(b, exposure=1)))", models={"b": burn})
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"offset": "log(years) + log(predict(count))"},
+        {"exposure": "years * predict(count)"},
+        {"exposure": "predict(count)", "offset": "log(years)"},
+    ],
+    ids=str,
+)
+def test_exposure_is_not_squared_in_any_role(options):
+    models = {"count": fit_frequency(*FREQUENCIES[0])}
+    with pytest.raises(RefusalError, match="a second time"):
+        fewround.fit(ROWS, "claims ~ 1", models=models, **options)
+    fewround.fit(ROWS, "claims ~ 1", models=models, exposure="predict(count)")
+
+
+def test_rating_column_in_a_response_is_no_outcome():
+    count = fit_frequency("claims", {"exposure": "years * value"})
+    cost = fit_severity("I(minimum(amount, 500 * value) / claims)", {"weights": "claims"})
+    models = {"count": count, "cost": cost}
+    fit = fewround.fit(ROWS, "I(predict(count) * predict(cost)) ~ 1", models=models)
+    expected = (count.predict(ROWS) * cost.predict(ROWS)).mean()
+    assert fit.predict(ROWS[:1]).item() == pytest.approx(expected, rel=1e-3)
+
+
+def test_offset_of_a_probability_is_no_exposure():
+    renewal = fit_frequency("I(days > 90)", {"family": "binomial", "offset": "-log(value)"})
+    models = {"count": fit_frequency(*FREQUENCIES[0]), "renewal": renewal}
+    fit = fewround.fit(ROWS, "I(predict(count) * predict(renewal)) ~ 1", models=models)
+    expected = (models["count"].predict(ROWS) * renewal.predict(ROWS)).mean()
+    assert fit.predict(ROWS[:1]).item() == pytest.approx(expected, rel=1e-3)

@@ -124,6 +124,17 @@ def test_unseen_period_has_the_effect_that_predict_gives_it(create_labels, new_d
     assert frozen.predict(rows).sum() == pytest.approx(rows.claims.sum(), rel=1e-4)
 
 
+@pytest.mark.parametrize("unit", ["date", "timestamp"])
+def test_missing_label_of_a_time_factor_keeps_its_effect(unit):
+    rows = create_daily_rows(np.arange(20), convert_to_dates)
+    rows["day"] = pd.to_datetime(rows.day) + pd.Timedelta("1h") if unit == "timestamp" else rows.day
+    rows.loc[rows.week == 2, "day"] = None
+    term = "C(day, credibility=auto, within=[week], missing='none')"
+    fit = fewround.fit(rows, f"claims ~ {term}", frozen_refits=1)
+    frozen = refit(fit, [create_source(rows)])
+    assert frozen.deviance == pytest.approx(fit.deviance, rel=1e-5)
+
+
 def test_label_outside_the_listed_levels_is_refused():
     rows = create_daily_rows(np.arange(20), lambda days: days)
     term = f"C(day, credibility=auto, within=[week], levels={list(range(20))})"

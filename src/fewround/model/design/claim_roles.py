@@ -48,12 +48,12 @@ def find_exposure_columns(design: Design) -> set[str]:
     """Return the columns of the exposure, or else those of the offset that may be an exposure.
 
     A stored offset such as `log_days` looks like `log_sum_insured`, so both count. The offset of a
-    rate or of a mean cost has no exposure.
+    rate or of a mean cost has no exposure, if `_has_stated_unit` shows that it is one.
     """
     roles = design.roles
     if roles.exposure:
         return set(list_columns(roles.exposure.expression))
-    if roles.offset is None or _list_unit_divisors(design):
+    if roles.offset is None or _has_stated_unit(design, set()):
         return set()
     return _find_scaling_columns(roles.offset.expression)
 
@@ -64,18 +64,36 @@ def find_prediction_exposure(node: Expression) -> set[str]:
 
 
 def find_outcome_columns(design: Design) -> set[str]:
-    """Return the observed columns that the model predicts, such as the claim count of a rate."""
+    """Return the observed columns that the model may predict, such as the claim count of a rate."""
+    return set[str]().union(*_list_outcomes(design))
 
-    def find_columns(node: Expression) -> set[str]:
+
+def find_read_outcomes(design: Design, names: set[str]) -> set[str]:
+    """Return those of the columns `names` from which a summand of the response follows.
+
+    One column of `minimum(amount, sum_insured)` is a rating variable, so only both are an outcome.
+    """
+    return set[str]().union(*(item for item in _list_outcomes(design) if item <= names))
+
+
+def _list_outcomes(design: Design) -> list[set[str]]:
+    """Return the columns of each summand of the response, without its divisors and its exposure."""
+
+    def list_summands(node: Expression) -> list[set[str]]:
         if node.operator in ("predict", *LOOKUP_OPERATORS):
-            return set()
+            return []
         if node.operator == "column":
-            return set(list_columns(node))
+            return [set(list_columns(node))]
         arguments = node.arguments[:1] if node.operator == "divide" else node.arguments
-        return set[str]().union(*map(find_columns, arguments))
+        parts = list(filter(None, map(list_summands, arguments)))
+        if node.operator == "where" and len(parts) > 1 and list_summands(arguments[0]):
+            parts = parts[1:]  # the condition only selects among the outcomes
+        summands = [summand for part in parts for summand in part]
+        is_sum = len(parts) < 2 or node.operator in ("add", "where")
+        return summands if is_sum else [set[str]().union(*summands)]
 
-    response = design.roles.response
-    return find_columns(response.expression) - find_exposure_columns(design) if response else set()
+    response, exposure = design.roles.response, find_exposure_columns(design)
+    return [item - exposure for item in list_summands(response.expression)] if response else []
 
 
 def _find_scaling_columns(node: Expression) -> set[str]:
@@ -88,12 +106,20 @@ def _find_scaling_columns(node: Expression) -> set[str]:
     return set[str]().union(*map(_find_scaling_columns, arguments[node.operator == "where" :]))
 
 
-def _list_unit_divisors(design: Design) -> list[Expression]:
-    """Return the divisors in the response that state its unit: 1, or an expression of columns."""
-    response = design.roles.response
-    nodes = iterate_nodes([response.expression] if response else [])
-    divisors = (node.arguments[1] for node in nodes if node.operator == "divide")
-    return [item for item in divisors if item == ONE or list_columns(item)]
+def _has_stated_unit(design: Design, counts: set[str]) -> bool:
+    """Return whether the response is divided by 1, by its weights, or by the claim `counts`.
+
+    Another divisor, such as a price index, says nothing about the exposure or the claim count.
+    """
+    response, weights = design.roles.response, design.roles.weights
+    weight_names = set(list_columns(weights.expression) if weights else ())
+    for node in iterate_nodes([response.expression] if response else []):
+        if node.operator == "divide":
+            names = set(list_columns(node.arguments[1]))
+            is_weighted = bool(weight_names) and weight_names <= names
+            if node.arguments[1] == ONE or is_weighted or (names and names <= counts):
+                return True
+    return False
 
 
 def check_product_roles(frequency: Design, severity: Design) -> None:
@@ -101,7 +127,7 @@ def check_product_roles(frequency: Design, severity: Design) -> None:
     first, second = frequency.roles, severity.roles
     counts = find_outcome_columns(frequency)
     for item in (first.exposure, first.offset):
-        if item and _reads_columns(item, find_outcome_columns(severity)):
+        if item and _reads_outcome(item, severity):
             problem = f"The first fit multiplies by {item.name}, which a later one predicts."
             raise _create_refusal(f"{problem} {_ORDER_REMEDY}", item)
     item, is_count = second.exposure, find_exposure_columns(severity) <= counts
@@ -113,13 +139,14 @@ def check_product_roles(frequency: Design, severity: Design) -> None:
         has_rate = first.exposure or find_exposure_columns(frequency)
         remedy = _SEVERITY_REMEDY if has_rate else f"{_ORDER_REMEDY} {_SEVERITY_REMEDY}"
         raise _create_refusal(f"{problem} {remedy}", item)
-    if (item := second.offset) and _reads_columns(item, counts):
+    if (item := second.offset) and _reads_outcome(item, frequency):
         message = (
             f"The severity model's offset {item.name} reads the response of the frequency model, so"
             " the product would count it twice. Give it the claim count as its exposure instead."
         )
         raise _create_refusal(message, item)
-    if item and _find_scaling_columns(item.expression) and not _is_per_claim(severity, counts):
+    is_per_claim = second.exposure or _has_stated_unit(severity, counts)
+    if item and _find_scaling_columns(item.expression) and not is_per_claim:
         problem = (
             f"The severity model's offset {item.name} may contain the observed claim count, which"
             " the product would count twice."
@@ -127,7 +154,7 @@ def check_product_roles(frequency: Design, severity: Design) -> None:
         raise _create_refusal(f"{problem} {_SEVERITY_REMEDY}", item)
     predictors = [Input(x.name, x.expression) for x in severity.factors]
     for item in (*predictors, *(Input(x.name, x.expression) for x in severity.variables)):
-        if _reads_columns(item, counts):
+        if _reads_outcome(item, frequency):
             message = (
                 f"The severity model's term {item.name} reads the response of the frequency model,"
                 " which is unknown when a premium is predicted. Remove it from the model."
@@ -135,17 +162,8 @@ def check_product_roles(frequency: Design, severity: Design) -> None:
             raise _create_refusal(message, item)
 
 
-def _is_per_claim(severity: Design, counts: set[str]) -> bool:
-    """Return whether the exposure or a divisor of the response is the claim count."""
-    return bool(severity.roles.exposure) or any(
-        counts.issuperset(list_columns(item))
-        or is_same_input(severity.roles.weights, Input("", item))
-        for item in _list_unit_divisors(severity)
-    )
-
-
-def _reads_columns(item: Input, names: set[str]) -> bool:
-    return not names.isdisjoint(list_columns(item.expression))
+def _reads_outcome(item: Input, design: Design) -> bool:
+    return bool(find_read_outcomes(design, set(list_columns(item.expression))))
 
 
 def _create_refusal(message: str, item: Input) -> RefusalError:

@@ -6,11 +6,12 @@ from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
 from fewround.model.design.claim_roles import (
     find_exposure_columns,
-    find_outcome_columns,
     find_prediction_exposure,
+    find_read_outcomes,
 )
 from fewround.model.design.design import Design, Input
 from fewround.model.design.predictions import load_component
+from fewround.model.families.families import get_family
 
 
 def check_unit_exposure(name: str, design: Design) -> None:
@@ -27,10 +28,10 @@ def check_unit_exposure(name: str, design: Design) -> None:
 def check_outcomes_are_unused(expression: Expression) -> None:
     """Refuse a severity whose exposure is the claim count, beside the model of that count."""
     nodes = _list_predictions(expression)
-    outcomes = {node.constants[0]: find_outcome_columns(load_component(node)[0]) for node in nodes}
+    designs = {node.constants[0]: load_component(node)[0] for node in nodes}
     for node in nodes:
-        for other, columns in outcomes.items():
-            if counts := columns & find_prediction_exposure(node):
+        for other, design in designs.items():
+            if counts := find_read_outcomes(design, find_prediction_exposure(node)):
                 raise _create_severity_refusal(node, counts, f"which the model {other} predicts")
 
 
@@ -38,7 +39,7 @@ def check_products(expression: Expression) -> None:
     """Refuse a product of predictions that has two exposures, or the exposure of a severity."""
     if len(nodes := list(dict.fromkeys(_list_predictions(expression)))) < 2:
         return
-    exposures = {node: columns for node in nodes if (columns := find_prediction_exposure(node))}
+    exposures = {x: columns for x in nodes if (columns := _find_proportional_exposure(x))}
     degree = _compute_degree(expression, set[str]().union(*exposures.values()))
     is_product = expression.operator in ("multiply", "divide")
     has_frequency = not all(map(_is_severity, nodes))
@@ -56,6 +57,12 @@ def _list_predictions(expression: Expression) -> list[Expression]:
     return [node for node in iterate_nodes([expression]) if node.operator == "predict"]
 
 
+def _find_proportional_exposure(node: Expression) -> set[str]:
+    """Return `find_prediction_exposure`, unless the prediction is a probability or a sum."""
+    link = get_family(load_component(node)[0].specification).link
+    return find_prediction_exposure(node) if link == "log" else set()
+
+
 def _is_severity(node: Expression) -> bool:
     return load_component(node)[0].specification.family == "gamma"
 
@@ -65,15 +72,19 @@ def _create_severity_refusal(node: Expression, columns: set[str], cause: str) ->
     message = (
         f"predict({name}) is multiplied by {', '.join(sorted(columns))}, {cause}. For the cost of"
         f" one claim, write predict({name}, exposure=1), and fit {name} with the claim count as its"
-        " `exposure`, or with a response such as I(amount / claims)."
+        " `exposure`, or with a response such as I(amount / claims) and the weights claims."
     )
     return RefusalError("invalid_model", message, [name])
 
 
 def check_exposure_is_not_predicted(exposure: Input | None, offset: Input | None) -> None:
-    """Refuse an `exposure` beside an offset whose predictions have one too, unless it cancels."""
-    if exposure is None or offset is None:
-        return
+    """Refuse roles in which a prediction's exposure is a second one, unless it cancels."""
+    if exposure and offset:
+        _check_offset_predictions(exposure, offset)
+    _check_squared_exposure(exposure, offset)
+
+
+def _check_offset_predictions(exposure: Input, offset: Input) -> None:
     own = set(list_columns(exposure.expression))
     for node in _list_predictions(offset.expression):
         design, name = load_component(node)[0], node.constants[0]
@@ -94,10 +105,28 @@ def check_exposure_is_not_predicted(exposure: Input | None, offset: Input | None
             raise RefusalError("invalid_model", message, ["exposure", "offset"])
 
 
+def _check_squared_exposure(exposure: Input | None, offset: Input | None) -> None:
+    """Refuse a prediction whose exposure also multiplies the mean in another way."""
+    inputs = [item for item in (exposure, offset) if item]
+    for node in (x for item in inputs for x in _list_predictions(item.expression)):
+        columns, name = _find_proportional_exposure(node), node.constants[0]
+        degree = _compute_degree(exposure.expression, columns) if exposure else 0.0
+        degree += _compute_log_degree(offset.expression, columns) if offset else 0.0
+        if degree > 1:
+            names = ", ".join(sorted(columns))
+            message = (
+                f"predict({name}) is proportional to {names}, and the exposure or the offset"
+                f" multiplies by that a second time. Remove {names} from them."
+            )
+            raise RefusalError("invalid_model", message, ["exposure", "offset"])
+
+
 def _compute_degree(node: Expression, exposures: set[str]) -> float:
     """Return the power of the columns `exposures` to which `node` is proportional, or else NaN."""
     if node.operator == "predict":
-        return float(bool(exposures & find_prediction_exposure(node)))
+        if not exposures & find_prediction_exposure(node):
+            return 0.0
+        return 1.0 if _find_proportional_exposure(node) else math.nan
     if node.operator == "column":
         return float(node.constants[0] in exposures)
     degrees = [_compute_degree(argument, exposures) for argument in node.arguments]
@@ -106,6 +135,8 @@ def _compute_degree(node: Expression, exposures: set[str]) -> float:
             return sum(degrees)
         case "divide":
             return degrees[0] - degrees[1]
+        case "alternative":
+            return degrees[1]
         case "add" | "subtract" | "minimum" | "maximum" if len(set(degrees)) == 1:
             return degrees[0]
     return math.nan if any(degrees) else 0.0
