@@ -104,11 +104,29 @@ def test_replaced_output_is_restored_after_a_crash_at_any_step(tmp_path, monkeyp
 def test_replaced_output_is_listed_until_its_successor_is_finished(directory):
     run_steps(directory, stage_files(directory, "old", "1"))
     run_steps(directory, request := stage_files(directory, "new", "2", overwrite=True))
-    paths = [(output.path, output.job_id) for output in directory.list_outputs()]
+    paths = [(output.path, output.job_id) for output in directory.list_outputs()[0]]
     assert paths == [(".replaced/prices/new", "old"), ("prices", "new")]
     directory.answer_request(replace(request, step="finish"))
     stage_files(directory, "refused", "3")
-    assert [output.path for output in directory.list_outputs()] == ["prices", ".staging/refused"]
+    assert [output.path for output in directory.list_outputs()[0]] == ["prices", ".staging/refused"]
+
+
+def test_renamed_worker_lists_the_outputs_of_its_directory(directory, tmp_path):
+    run_steps(directory, stage_files(directory, "job", "1"))
+    outputs, is_owner = directory.list_outputs()
+    renamed = OutputDirectory(str(tmp_path / "output"), str(tmp_path / "data"), "w9")
+    assert is_owner and len(outputs) == 1 and renamed.list_outputs() == (outputs, False)
+
+
+@pytest.mark.parametrize("has_next_attempt", [False, True])
+def test_restored_job_keeps_the_output_that_it_has_finished(directory, tmp_path, has_next_attempt):
+    run_steps(directory, request := stage_files(directory, "job", "12"))
+    directory.answer_request(replace(request, step="finish"))
+    if has_next_attempt:
+        assert run_steps(directory, stage_files(directory, "job", "3")) == ["done"] * 2
+    for _ in range(2):
+        directory.answer_request(replace(request, step="remove"))
+        assert list_published_digits(tmp_path) == "12"
 
 
 @pytest.mark.parametrize("damage", [Path.unlink, lambda path: path.write_text("ro")])

@@ -93,11 +93,18 @@ def _format_last_copies(status: Document) -> str:
         lines += format_section(title, paths, omitted_count=found["block_count"] - len(paths))
         title = f"These files of {dataset} are temporary or unreadable. Complete or delete them"
         lines += format_section(title, found["unknown_paths"])
-        if dataset in status["undeclared_datasets"]:
-            lines.append(
-                f"No dataset is named {dataset}. Copy that directory to a worker that stays, or "
-                "move it out of the data directory."
+        if not (paths or found["unknown_paths"]):
+            title = (
+                f"An earlier drain found these uncommitted files of {dataset}, and the worker is "
+                "now silent. Start it and drain again, or give them up with --undo and drain again"
             )
+            lines += format_section(title, found["uncommitted_paths"])
+            continue
+        if dataset in status["undeclared_datasets"]:
+            remedy = "Move that directory out of the data directory"
+            if not found["unknown_paths"]:
+                remedy += ", or copy it to a worker that stays"
+            lines.append(f"No dataset is named {escape_text(dataset)}. {remedy}.")
             continue
         if not all(block["workers"] for block in found["blocks"]):
             lines.append(

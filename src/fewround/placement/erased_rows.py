@@ -37,10 +37,12 @@ def add_remaining_rows(
     needed_ids: Container[str],
     directories: Mapping[str, DirectoryReply],
     outputs: Mapping[str, Iterable[HeldOutput]],
+    linked_snapshots: Set[tuple[str, str]],
 ) -> VacuumOutcome:
     """Return `outcome` with every file, output and worker that may have rows of `erasure`.
 
     `directories` has the workers that have answered, and `outputs` those of every worker.
+    `linked_snapshots` has the datasets and snapshots of other datasets' outputs with these rows.
     """
     replicas, dataset = changes.replicas, changes.replicas.dataset
     needed = NeededCopies(changes, needed_ids)
@@ -61,16 +63,21 @@ def add_remaining_rows(
                 views[posixpath.normpath(file.path)].append(file)
             if get_file_identity(file) in erasure.block_ids or _has_no_snapshot(changes, file):
                 paths.add(posixpath.normpath(file.path))
-        unreadable = {problem.path for problem in replicas.inventories[worker].problems}
+        inventory = replicas.inventories[worker]
+        reply = directories.get(worker) or DirectoryReply(0, (), (), {})
+        unreadable = {problem.path for problem in inventory.problems}
         for path in paths:
             entries = list(filter(None, [find_file(files, path), *views[path]]))
             is_needed = path in unreadable or any(map(needed.is_needed, entries))
+            is_needed |= any(key in needed_ids for key in reply.linked_ids.get(path, ()))
             if all(x.is_removed and x.block_id not in erasure.block_ids for x in entries):
                 # The table's other readers may need it, until its own `VACUUM`.
                 is_needed |= not match_globs(erasure.globs, [path])
             (kept if is_needed else remaining).add_item(RemainingFile(worker, path))
-        kept.add_items(RemainingFile(worker, path) for path in unreadable - paths)
-        for file in directories[worker].vacuumed_files if worker in directories else ():
+        unscanned = *reply.staging_paths.get(dataset.name, ()), *reply.change_data_paths
+        unknown = unreadable.union(inventory.temporary_paths, unscanned)
+        kept.add_items(RemainingFile(worker, path) for path in unknown - paths)
+        for file in reply.vacuumed_files:
             if get_file_identity(file) in erasure.block_ids:
                 target = kept if needed.is_needed(file) else remaining
                 target.add_item(RemainingFile(worker, file.path))
@@ -78,11 +85,18 @@ def add_remaining_rows(
         RemainingFile(worker, output.path)
         for worker in sorted(outputs)
         for output in outputs[worker]
-        if output.dataset in ("", dataset.name)
-        and (output.snapshot in erasure.snapshot_ids or output.snapshot not in dataset.snapshots)
+        if (output.dataset, output.snapshot) in linked_snapshots
+        or (
+            output.dataset in ("", dataset.name)
+            and (
+                output.snapshot in erasure.snapshot_ids or output.snapshot not in dataset.snapshots
+            )
+        )
     ]
     answering = replicas.workers & directories.keys()
-    former = erasure.holders if dataset.shared else set(dataset.retired_members)
+    holders, former = dataset.list_holders(), set(dataset.retired_members)
+    if dataset.shared:
+        holders, former = set(dataset.members), former.union(erasure.holders, holders)
     return replace(
         outcome,
         remaining_files=remaining.list_items(),
@@ -91,9 +105,22 @@ def add_remaining_rows(
         omitted_kept_count=kept.omitted_count,
         remaining_outputs=scored,
         caching_workers=caching_workers,
-        silent_workers=sorted(dataset.list_holders() - answering),
-        former_workers=sorted(former - dataset.list_holders() - answering),
+        silent_workers=sorted(holders - answering),
+        former_workers=sorted(former - holders - answering),
     )
+
+
+def list_linked_ids(
+    erasure: Erasure, changes: DiskChanges, directories: Mapping[str, DirectoryReply]
+) -> set[str]:
+    """Return the ids that the erased blocks have in any dataset."""
+    ids = set(erasure.block_ids)
+    for worker, reply in directories.items():
+        for path, linked_ids in reply.linked_ids.items():
+            file = find_file(changes.replicas.files.get(worker, ()), path)
+            if file and file.block_id in erasure.block_ids:
+                ids.update(linked_ids)
+    return ids
 
 
 def list_superseded_names(changes: DiskChanges) -> set[str]:

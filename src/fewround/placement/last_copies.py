@@ -1,6 +1,6 @@
 """The files that may be lost with a worker."""
 
-from collections.abc import Container, Iterable, Iterator, Set
+from collections.abc import Container, Iterable, Iterator, Sequence, Set
 
 from fewround.datasets.copies import get_file_identity
 from fewround.datasets.disk_changes import DiskChanges
@@ -15,6 +15,7 @@ from fewround.protocol.truncation import truncate_locations
 from fewround.store.records import HeldBlock
 
 _LISTED_BLOCK_COUNT = 1000
+_SAVED_PATH_COUNT = 3  # one record of the store has those of all workers
 
 
 def may_hide_files(changes: DiskChanges, worker: str) -> bool:
@@ -38,6 +39,7 @@ def find_last_copies(
     needed_ids: Container[str],
     earlier_blocks: Iterable[tuple[str, HeldBlock]] = (),
     last_files: Iterable[FileEntry] = (),
+    reported_paths: Sequence[str] = (),
 ) -> LastCopies:
     """Return the needed files that `worker` may have, and no answering worker that stays has.
 
@@ -45,10 +47,11 @@ def find_last_copies(
     An unmounted disk looks empty, so another worker may have those that it had at a commit.
     `earlier_blocks` are those that the latest snapshot lacks, if `may_hide_files` is true.
     `last_files` are those of the worker's last scan, if it is silent.
+    `reported_paths` may have rows that the scan does not show.
     """
     replicas, leaving = changes.replicas, {worker, *leaving_workers}
     needed, is_silent = NeededCopies(changes, needed_ids), worker not in replicas.workers
-    found = truncate_locations()
+    found, uncommitted_paths = truncate_locations(), set(reported_paths)
 
     def check_block(key: str, block: HeldBlock, is_unknown: bool) -> None:
         segments = list_segment_holders(replicas, key)
@@ -56,6 +59,8 @@ def find_last_copies(
         if is_last and block.row_count:
             holders = tuple(sorted(set().union(*segments)))
             found.add_item(BlockLocation(block.path, block.id, block.row_count, holders))
+            if key not in changes.committed_ids:
+                uncommitted_paths.add(block.path)
 
     degraded = changes.iterate_committed("degraded")
     unknown = {key for key, block in degraded if is_silent or worker in block.holders}
@@ -76,9 +81,14 @@ def find_last_copies(
     for log in list_needed_logs(replicas, worker):
         if (log_holders := list_log_holders(replicas, log)) <= leaving:
             found.add_item(BlockLocation(LOG_PATH, log.table_id, 0, tuple(sorted(log_holders))))
-    paths = [] if is_silent else sorted(_iterate_unknown_paths(changes, worker, leaving))
+    paths = (
+        [] if is_silent else [*reported_paths, *_iterate_unknown_paths(changes, worker, leaving)]
+    )
     return LastCopies(
-        found.item_count, found.list_items()[:_LISTED_BLOCK_COUNT], paths[:_LISTED_BLOCK_COUNT]
+        found.item_count,
+        found.list_items()[:_LISTED_BLOCK_COUNT],
+        sorted(paths)[:_LISTED_BLOCK_COUNT],
+        sorted(uncommitted_paths.union(paths))[:_SAVED_PATH_COUNT],
     )
 
 
@@ -91,7 +101,7 @@ def _iterate_unknown_paths(changes: DiskChanges, worker: str, leaving: Set[str])
         segments = (names for key in keys for names in list_segment_holders(replicas, key))
         if not keys or any(names <= leaving for names in segments):
             yield path
-    paths = {problem.path for problem in inventory.problems if not problem.is_content_invalid}
+    paths = {problem.path for problem in inventory.problems}
     if inventory.is_table and not inventory.table_log:
         yield LOG_PATH  # it may have versions that no commit has
     if inventory.is_table or not paths:  # a table's log lists its files
@@ -99,8 +109,9 @@ def _iterate_unknown_paths(changes: DiskChanges, worker: str, leaving: Set[str])
     for _, block in changes.iterate_committed("degraded"):
         for name in block.get_locations() if worker in block.holders else ():
             names = replicas.get_path(name).split("/")
+            paths.discard(".")  # as of a failed disk, whose committed blocks are checked
             paths.difference_update("/".join(names[: x + 1]) for x in range(len(names)))
     others = (
         [] if replicas.has_local_paths else [replicas.files[x] for x in replicas.workers - leaving]
     )
-    yield from (x for x in paths - {"."} if not any(find_file(files, x) for files in others))
+    yield from (x for x in paths if not any(find_file(files, x) for files in others))

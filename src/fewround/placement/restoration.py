@@ -26,10 +26,12 @@ def list_missing_files(
     needed_ids: Container[str],
     leaving_workers: Set[str],
     earlier_blocks: Iterable[HeldBlock] = (),
+    last_files: Iterable[FileEntry] = (),
 ) -> MissingFiles:
     """Return the files to copy to `worker`, and those that cannot go to their holder's path.
 
-    A silent worker may have each of `earlier_blocks` at its path.
+    A silent worker may have each of `earlier_blocks` at its path, and the `last_files` of its
+    last scan.
     """
     target, needed = Target(worker, changes), NeededCopies(changes, needed_ids)
 
@@ -46,6 +48,7 @@ def list_missing_files(
 
     unknown_files = (FileEntry(block.path, block.id, block.row_count) for block in earlier_blocks)
     unknown_paths = {file.path for file in unknown_files if not is_replaceable(file)}
+    unknown_paths.update(x.path for x in last_files if x.row_count and needed.is_uncommitted(x))
     files, blocked, renamed = (
         TruncatedList[MissingFile](lambda file: f"{file.path}\0{file.id}") for _ in range(3)
     )

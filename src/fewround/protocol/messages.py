@@ -337,7 +337,7 @@ class DirectoryRequest(_Message, frozen=True):
     """Asks what the worker has besides the files of declared datasets. `DirectoryReply` answers."""
 
     request_id: int
-    dataset: DatasetName | None = None  # for `DirectoryReply.vacuumed_files`
+    dataset: DatasetName | None = None  # the one that is being erased
 
 
 class HeldOutput(Struct, frozen=True, array_like=True):
@@ -352,8 +352,14 @@ class HeldOutput(Struct, frozen=True, array_like=True):
 class DirectoryReply(_Message, frozen=True):
     request_id: int
     datasets: tuple[DatasetName, ...]  # the directories in `data_directory`
-    vacuumed_files: tuple[FileEntry, ...]  # those that a `block vacuum` has hidden from scans
-    outputs: tuple[HeldOutput, ...] | None  # None without a readable `output_directory`
+    other_directories: tuple[str, ...]  # those with files, whose name no dataset can have
+    staging_paths: dict[str, tuple[str, ...]]  # by dataset, the directories with staged files
+    outputs: tuple[HeldOutput, ...] = ()
+    owns_outputs: bool = False  # if not, it may have further outputs, as on an unmounted volume
+    # These describe `DirectoryRequest.dataset`.
+    vacuumed_files: tuple[FileEntry, ...] = ()  # those that a `block vacuum` has hidden from scans
+    change_data_paths: tuple[str, ...] = ()  # the directory of a Delta table's change data feed
+    linked_ids: dict[str, tuple[str, ...]] = {}  # by path, the file's other ids in other datasets
 
 
 CoordinatorMessage = (

@@ -46,9 +46,11 @@ class LastCopies(Struct, frozen=True):
     block_count: int
     blocks: list[BlockLocation]  # the first of them
     unknown_paths: list[str] = []  # the first of the temporary or unreadable files
+    # The first of all these that no snapshot has. A silent worker keeps those of its last drain.
+    uncommitted_paths: list[str] = []
 
     def __bool__(self) -> bool:
-        return bool(self.block_count or self.unknown_paths)
+        return bool(self.block_count or self.unknown_paths or self.uncommitted_paths)
 
 
 class DrainStatus(Struct, frozen=True, kw_only=True):

@@ -123,7 +123,9 @@ class DatasetRepository(JobRepository):
     async def add_holders(self, name: str, workers: Set[str]) -> None:
         """Record that `workers` may have files of the dataset. No commit waits for them."""
         dataset = self._datasets[name]
-        added = workers - dataset.list_holders() - set(dataset.retired_members)
+        # A commit from shared storage replaces the members, although they may keep their copies.
+        known = dataset.other_holders if dataset.shared else dataset.list_holders()
+        added = workers - {*known, *dataset.retired_members}
         if added and not dataset.is_deleted:
             holders = tuple(sorted({*dataset.other_holders, *added}))
             await self._save_dataset(replace(dataset, other_holders=holders))

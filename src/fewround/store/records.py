@@ -98,6 +98,8 @@ class WorkerRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     zones: dict[str, str] = {}  # by worker that has one
     draining_workers: frozenset[str] = frozenset()
+    # By draining worker and dataset with last copies, that check's `LastCopies.uncommitted_paths`.
+    refused_drains: dict[str, dict[str, list[str]]] = {}
 
 
 class Quorum(Struct, frozen=True):
@@ -117,7 +119,7 @@ class OutputRecord(Struct, frozen=True):
     is_published: bool = False
     dataset: str = ""  # the one that was scored
     replaced: "OutputRecord | None" = None  # it is restored unless the job becomes complete
-    backup_workers: tuple[str, ...] = ()  # those that may keep a replaced directory
+    backup_workers: tuple[str, ...] = ()  # those that still need the step `finish`
 
 
 class HeldBlock(Block, frozen=True, array_like=True, gc=False):

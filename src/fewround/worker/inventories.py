@@ -4,21 +4,16 @@ import asyncio
 import itertools
 import secrets
 from collections import defaultdict
-from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from pathlib import Path
 
 import structlog
 from msgspec.structs import replace
 
-from fewround.blocks.checksums import FileChangedError
-from fewround.blocks.path_encoding import decode_path
-from fewround.blocks.records import inspect_file
 from fewround.blocks.scanning.scanner import Scanner
-from fewround.protocol.datasets import FileEntry, FileProblem, Inventory, TableFiles
-from fewround.protocol.history import VACUUM_DIRECTORY
-from fewround.protocol.messages import Scan, ScanReply
+from fewround.protocol.datasets import FileProblem, Inventory, TableFiles
+from fewround.protocol.messages import DirectoryReply, DirectoryRequest, Scan, ScanReply
+from fewround.worker.unscanned_files import describe_data_directory
 
 # Checks are counted instead of seconds, so that a paused process does not report a stall.
 PROGRESS_CHECK_SECONDS = 1.0
@@ -72,15 +67,8 @@ class InventoryService:
             return reply
         return replace(reply, stated_version=await self._list_version_files(scan, state))
 
-    async def list_directories(
-        self, dataset: str | None
-    ) -> tuple[tuple[str, ...], tuple[FileEntry, ...]]:
-        """Return the datasets' directories, and the files that a vacuum has hidden in `dataset`."""
-        names = tuple(await asyncio.to_thread(self._scanner.list_datasets))
-        if dataset is None:
-            return names, ()
-        directory = self._scanner.data_directory / dataset
-        return names, await asyncio.to_thread(_inspect_vacuumed_files, directory)
+    async def list_directories(self, request: DirectoryRequest) -> DirectoryReply:
+        return await asyncio.to_thread(describe_data_directory, self._scanner, request)
 
     def get_inventory(self, dataset: str, version: str) -> Inventory | None:
         """Return None unless `version` is the latest."""
@@ -121,15 +109,3 @@ class InventoryService:
         state.sequence = sequence
         if inventory is not state.inventory:
             state.inventory, state.version = inventory, secrets.token_hex(8)
-
-
-def _inspect_vacuumed_files(directory: Path) -> tuple[FileEntry, ...]:
-    entries = []
-    with suppress(OSError):  # a running vacuum removes the directories
-        for path in (directory / VACUUM_DIRECTORY).rglob("*"):
-            with suppress(OSError, ValueError, FileChangedError):
-                file = inspect_file(directory, decode_path(path.relative_to(directory)))
-                file.path.encode()  # a message can only hold UTF-8
-                row_count = file.stop - file.start
-                entries.append(FileEntry(file.path, file.block_id, row_count, file.piece, 0, False))
-    return tuple(entries)

@@ -2,6 +2,7 @@
 
     NAME/                      a published output, with its manifest
     .staging/worker            the name of the worker that owns the directory
+    .staging/NAME.complete     the job and the attempt of NAME, once the job is complete
     .staging/JOB/part-*.tmp    the files of the job's tasks, also of those that do not count
     .staging/JOB/prepared/     the files that count, as they will be published
     .replaced/NAME/JOB/        the complete output that JOB has replaced, until JOB has ended
@@ -55,18 +56,22 @@ class OutputDirectory:
         for job_id in job_ids:
             shutil.rmtree(self._resolve_path() / STAGING_DIRECTORY / job_id, ignore_errors=True)
 
-    def list_outputs(self) -> tuple[HeldOutput, ...] | None:
-        """Return the directories with a manifest or staged files, or None if they are unknown."""
-        with suppress(RefusalError, OSError):
-            root = self._resolve_path()
-            if (
-                root / STAGING_DIRECTORY / _OWNER_NAME
-            ).exists():  # else it may be an unmounted volume
+    def list_outputs(self) -> tuple[tuple[HeldOutput, ...], bool]:
+        """Return the directories with a manifest or staged files, and whether it is their owner.
+
+        It is not after a change of the worker's name, or if the volume is not mounted.
+        """
+        outputs, is_owner = list[HeldOutput](), False
+        if self._configured_path is not None:
+            with suppress(RefusalError, OSError):
+                root = Path(self._configured_path)
                 directories = sorted([*root.iterdir(), *root.glob(f"{_BACKUP_NAME}/*/*")])
-                outputs = filter(None, (_describe_output(root, x) for x in directories))
-                jobs = self.list_staged_jobs()
-                return *outputs, *(HeldOutput(f"{STAGING_DIRECTORY}/{x}", x, "", "") for x in jobs)
-        return None
+                outputs += filter(None, (_describe_output(root, x) for x in directories))
+                is_owner = (self._resolve_path() / STAGING_DIRECTORY / _OWNER_NAME).exists()
+        staged = (
+            HeldOutput(f"{STAGING_DIRECTORY}/{x}", x, "", "") for x in self.list_staged_jobs()
+        )
+        return (*outputs, *staged), is_owner
 
     def answer_request(self, request: OutputRequest) -> OutputReply:
         if self._configured_path is None and not (request.files or request.is_required):
@@ -75,13 +80,20 @@ class OutputDirectory:
             target = self._resolve_path() / request.name
             present = _read_manifest(target)
             present = present if present and present.name in (None, request.name) else None
-            is_unfinished = bool(present and present.job_id in request.job_ids)
             is_replaceable = present and (
-                request.overwrite or is_unfinished or present.job_id == request.replaced_job_id
+                request.overwrite or present.job_id in (*request.job_ids, request.replaced_job_id)
             )
+            # A restored store may take a job for unfinished that clients have seen complete.
+            marker = target.parent / STAGING_DIRECTORY / f"{request.name}.complete"
+            identity = f"{present.job_id} {present.attempt_id}".encode() if present else b""
+            is_finished = marker.exists() and marker.read_bytes() == identity
+            is_unfinished = bool(present and present.job_id in request.job_ids and not is_finished)
             if request.step == "remove":
                 self._restore_output(request, target, is_unfinished)
             elif request.step == "finish":
+                if present and present.job_id == request.job_id and not is_finished:
+                    marker.parent.mkdir(exist_ok=True)
+                    write_atomically(marker, identity)
                 self._delete_directory(target.parent / _BACKUP_NAME / request.name, request.job_id)
             elif os.path.lexists(target) and not is_replaceable:
                 source = f"the output of job {present.job_id}" if present else "no output of a job"

@@ -7,10 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from fewround.errors import RefusalError
 from fewround.passes.registry import inspect_request
 from fewround.passes.scoring.scores import ScoresRequest
-from fewround.protocol.messages import HeldOutput, OutputReply, OutputRequest, Task
+from fewround.protocol.messages import DirectoryReply, OutputReply, OutputRequest, Task
 from fewround.worker.output_directory import OutputDirectory
 
 _CHECK_SECONDS = 1.0
@@ -34,8 +36,10 @@ class OutputService:
     def submit_request(self, request: OutputRequest) -> asyncio.Future[OutputReply]:
         return asyncio.wrap_future(self._executor.submit(self._directory.answer_request, request))
 
-    def list_outputs(self) -> asyncio.Future[tuple[HeldOutput, ...] | None]:
-        return asyncio.wrap_future(self._executor.submit(self._directory.list_outputs))
+    async def add_outputs(self, reply: DirectoryReply) -> DirectoryReply:
+        listing = self._executor.submit(self._directory.list_outputs)
+        outputs, is_owner = await asyncio.wrap_future(listing)
+        return replace(reply, outputs=outputs, owns_outputs=is_owner)
 
     async def delete_ended_jobs(self) -> NoReturn:
         """It repeats, since a cancelled task may create a file after its job has ended."""

@@ -23,7 +23,6 @@ from fewround.protocol.messages import (
     Cancellation,
     Contribution,
     CoordinatorMessage,
-    DirectoryReply,
     DirectoryRequest,
     Heartbeat,
     HeartbeatRequest,
@@ -265,9 +264,8 @@ class Session:
         logger.info("output_step", job_id=request.job_id, step=request.step, outcome=reply.outcome)
 
     async def _list_directories(self, request: DirectoryRequest) -> None:
-        datasets, vacuumed = await self._worker.inventories.list_directories(request.dataset)
-        outputs = await self._worker.outputs.list_outputs()
-        await self._send_message(DirectoryReply(request.request_id, datasets, vacuumed, outputs))
+        reply = await self._worker.inventories.list_directories(request)
+        await self._send_message(await self._worker.outputs.add_outputs(reply))
 
     async def _run_listing(self, request: ListingRequest) -> None:
         await self._send_message(await self._worker.shares.answer_listing(request))

@@ -9,7 +9,7 @@ from fewround import ClientError, LastCopiesError, vacuum_directory
 from fewround.protocol.history import VACUUM_DIRECTORY
 from tests.end_to_end.portfolio import write_table
 from tests.support.cluster import run_cluster, wait_until
-from tests.support.operators import DATASET, FORMULA, OUTPUT, Operator, write_file
+from tests.support.operators import DATASET, FORMULA, MONTH_ROW_COUNT, OUTPUT, Operator, write_file
 from tests.support.outputs import get_output_root, submit_scoring, wait_for_result
 from tests.support.producers import create_month
 from tests.support.table_writers import edit_local_table, read_delta_rows
@@ -127,6 +127,85 @@ def test_drain_succeeds_once_the_output_is_scored_again(cluster, operator):
     shutil.rmtree(get_output_root(cluster) / "w1" / OUTPUT)
     cluster.client.undo_drain("w0")
     cluster.client.drain_worker("w1")
+
+
+@pytest.mark.parametrize("command", ["drain", "retire"])
+def test_worker_that_may_be_stopped_gets_no_scored_rows(cluster, operator, command):
+    client = cluster.client
+    shutil.copytree(operator.get_directory("w0"), operator.get_directory("w1"))
+    client.drain_worker("w0") if command == "drain" else client.retire_worker(DATASET, "w0")
+    operator.kill_worker("w1")
+    job_id = submit_scoring(cluster, operator.fit, command)
+    wait_until(lambda: "get no scored rows: w0" in str(client.get_job(job_id)))
+    assert client.fit(DATASET, FORMULA).nobs == operator.fit.nobs
+    cluster.recover()
+    assert [entry["worker"] for entry in wait_for_result(cluster, job_id)["outputs"]] == ["w1"]
+    shutil.rmtree(get_output_root(cluster) / "w1" / command)
+
+
+@pytest.mark.parametrize(
+    "path",
+    [
+        f"{DATASET}/month=4/a.parquet",
+        f"{DATASET}/_deliveries/night/0/staging/0",
+        "events/a.csv",
+        "events/_spark_metadata/0",
+        "claims 2031/a.parquet",
+    ],
+)
+def test_unreadable_file_refuses_a_drain_even_once_it_is_silent(cluster, operator, path):
+    write_file(cluster.data_root / "w1" / path, operator.versions[1][2][:99])
+    name = path.partition("/")[0]
+    assert get_refused_drain(cluster.client, "w1")["last_copies"][name]["unknown_paths"]
+    operator.kill_worker("w1")
+    assert "An earlier drain" in cluster.run_command("worker", "drain", "w1", exit_code=3).stdout
+    cluster.client.undo_drain("w1")
+    assert cluster.client.drain_worker("w1")["status"] == "drained"
+
+
+def test_refusal_for_an_uncommitted_file_outlasts_the_leader(cluster, operator):
+    operator.write_delivery(1, ["w1"])
+    get_refused_drain(cluster.client, "w1")
+    operator.kill_worker("w1")
+    cluster.restart(cluster.get_leader())
+    wait_until(lambda: cluster.client.get_dataset(DATASET)["silent_workers"] == ["w1"])
+    found = get_refused_drain(cluster.client, "w1")["last_copies"][DATASET]
+    assert found["uncommitted_paths"] == [operator.versions[1][0]]
+    with pytest.raises(ClientError, match="these uncommitted files"):
+        cluster.client.retire_worker(DATASET, "w1")
+
+
+def test_missing_list_keeps_the_uncommitted_file_of_a_silent_worker(cluster, operator):
+    path = operator.versions[1][0]
+    write_table(create_month("corrected"), operator.get_directory("w1") / path)
+    cluster.client.get_dataset(DATASET)
+    operator.kill_worker("w1")
+    assert [x["path"] for x in cluster.client.find_missing_files(DATASET, "w1")["blocked"]] == [path]
+
+
+def test_erasure_lists_the_files_that_scans_skip(cluster, operator):
+    content = operator.versions[1][2]
+    replace_months(operator, ["w0"], 1)
+    for path in ("_change_data/a.parquet", "_deliveries/n/0/staging/0", "month=1/.a.parquet.tmp"):
+        write_file(operator.get_directory("w0") / path, content[:99])
+    kept = cluster.client.vacuum_dataset(DATASET, erase="month=1/*")["kept_files"]
+    expected = ["_change_data", "_deliveries/n/0/staging", "month=1/.a.parquet.tmp"]
+    assert [file["path"] for file in kept] == expected
+
+
+def test_erasure_covers_a_dataset_that_links_to_a_partition(cluster, operator):
+    client, path = cluster.client, operator.versions[1][0]
+    (cluster.data_root / "w0/january").symlink_to(operator.get_directory("w0") / "month=1")
+    client.create_dataset("january", 1)
+    client.commit_dataset("january")
+    client.predict(operator.fit, dataset="january", output_dataset="linked")
+    client.alter_dataset(DATASET, require_deliveries=False, worker_count=1, replica_count=1)
+    client.commit_dataset(DATASET, remove=path, expect_rows=2 * MONTH_ROW_COUNT)
+    outcome = client.vacuum_dataset(DATASET, erase=path)
+    assert outcome["remaining_files"] == []
+    assert outcome["kept_files"] == [{"worker": "w0", "path": path}]
+    assert {"worker": "w0", "path": "linked"} in outcome["remaining_outputs"]
+    shutil.rmtree(get_output_root(cluster) / "w0/linked")
 
 
 def test_restored_job_does_not_replace_a_later_output(cluster, operator, tmp_path):

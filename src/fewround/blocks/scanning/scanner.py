@@ -140,6 +140,25 @@ class Scanner:
             file for state in states for group in state.files_by_block.values() for file in group
         ]
 
+    def find_linked_ids(self, dataset: str) -> dict[str, tuple[str, ...]]:
+        """Return, by path, the further ids that other datasets' last scans gave the same file.
+
+        A link to a partition gives its files other partition values, and so other ids.
+        """
+        records = self._get_state(dataset).records
+        paths: dict[Signature | None, list[str]] = {}
+        for path, record in records.items():
+            paths.setdefault(record.signature, []).append(path)
+        paths.pop(None, None)
+        ids: dict[str, set[str]] = {}
+        for name, state in list(self._states.items()):
+            for other in state.records.values() if name != dataset else ():
+                for path in paths.get(other.signature, ()):
+                    own = {file.block_id for file in records[path].list_blocks()}
+                    if further := {file.block_id for file in other.list_blocks()} - own:
+                        ids.setdefault(path, set()).update(further)
+        return {path: tuple(sorted(items)) for path, items in ids.items()}
+
     def list_current_files(self) -> list[BlockFile]:
         """Return those of `list_files` that a resolver can add to a new snapshot."""
         records = (

@@ -2,8 +2,6 @@
 
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from fewround.placement.zones import Zones
 from fewround.store.interface import StoreFullError
 from fewround.store.record_repository import serialize_write
@@ -44,6 +42,20 @@ class WorkerSettings:
     async def save_draining(self, worker: str, is_draining: bool) -> None:
         await _save_record(self._repository, self, {worker: is_draining})
 
+    def get_refused_drain(self, worker: str) -> dict[str, list[str]]:
+        """Return the entry of `WorkerRecord.refused_drains`, which is empty without a refusal."""
+        return _get_record(self._repository).refused_drains.get(worker, {})
+
+    async def save_refused_drain(self, worker: str, paths: dict[str, list[str]]) -> None:
+        """Empty `paths` delete the entry."""
+        await _save_record(self._repository, self, {}, {worker: paths})
+
+
+def list_drained_workers(repository: Repository) -> frozenset[str]:
+    """Return the draining workers, except those whose latest check has found last copies."""
+    record = _get_record(repository)
+    return record.draining_workers.difference(record.refused_drains)
+
 
 def _get_record(repository: Repository) -> WorkerRecord:
     record: WorkerRecord = repository.get_records(WORKER_PREFIX).get(_RECORD_NAME, WorkerRecord())
@@ -52,11 +64,18 @@ def _get_record(repository: Repository) -> WorkerRecord:
 
 @serialize_write
 async def _save_record(
-    repository: Repository, settings: WorkerSettings, draining_flags: dict[str, bool]
+    repository: Repository,
+    settings: WorkerSettings,
+    draining_flags: dict[str, bool],
+    refused_drains: dict[str, dict[str, list[str]]] | None = None,
 ) -> None:
     known = _get_record(repository)
     flags = dict.fromkeys(known.draining_workers, True) | draining_flags
     draining = frozenset(name for name, is_draining in flags.items() if is_draining)
-    record = replace(known, zones=dict(settings.zones), draining_workers=draining)
+    entries = (known.refused_drains | (refused_drains or {})).items()
+    refused = {name: paths for name, paths in entries if paths and name in draining}
+    record = WorkerRecord(
+        zones=dict(settings.zones), draining_workers=draining, refused_drains=refused
+    )
     if record != known:
         await repository.write_records({WORKER_PREFIX + _RECORD_NAME: record})

@@ -1,6 +1,6 @@
 """The inputs and outputs of the coordinator core."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
@@ -99,6 +99,8 @@ class JobOpened(Struct, frozen=True, kw_only=True):
     is_commit: bool = False
     # In shared storage, it explains rows without a holder, or returns None if it knows no cause.
     explain_rows: Callable[[Sequence[RowRange]], UnreachableRows | None] | None = None
+    # The workers that must get no task, even for rows without another holder. They may change.
+    list_excluded_workers: Callable[[], Set[str]] | None = None
     is_scanned: bool = False  # a commit's scan has just ended, so the job needs none
     scanned_workers: frozenset[str] | None = None  # by the check before its acceptance, if any
 

@@ -66,6 +66,7 @@ class ExchangeRun:
         self.unreachable: list[RowRange] = []
         self.error: str | None = None  # set once a failing worker has rows that no other can take
         self.failure_messages: dict[str, str] = {}  # by worker
+        self.excluded_workers: Set[str] = frozenset()  # see `JobOpened.list_excluded_workers`
         self.rows_per_second: dict[str, float] = {}
         self.sums = ReplySums(request.reply_shape[0])
         self._policy = StragglerPolicy(
@@ -103,6 +104,10 @@ class ExchangeRun:
         """Whether a task has failed for another cause than an unreadable block."""
         return any(self._failure_counts.values())
 
+    @property
+    def _has_exclusions(self) -> bool:
+        return bool(self._exclusions or self.excluded_workers)
+
     def start_tasks(
         self, parts: Sequence[tuple[str, Part]], new_ranges: Iterable[Sequence[RowRange]]
     ) -> list[Send]:
@@ -111,7 +116,9 @@ class ExchangeRun:
         `new_ranges` has, for each part, its ranges of the request's `new_block_ids`.
         A late worker also gets its task, since it may return before its replicas have the rows.
         """
+        self._update_excluded_workers()
         warm = {*self._registry.list_plannable_workers(), *self._registry.list_late_workers()}
+        warm -= self.excluded_workers
         self._has_subtotals = self._request.allows_subtotals and self.sums.exceeds_memory(
             len(parts)
         )
@@ -196,6 +203,7 @@ class ExchangeRun:
     def check_timeouts(self, busy_workers: Set[str]) -> list[Send]:
         """Relieve stragglers, retransmit old tasks and assign the rows that have no task."""
         now, instructions = self._registry.now, []
+        self._update_excluded_workers()
         for entry in (
             self.outstanding.values() if now - self.started_at > RETRANSMISSION_SECONDS else ()
         ):
@@ -342,6 +350,11 @@ class ExchangeRun:
         is_known = 0 <= message.index < len(self._assignments)
         return is_known and self._assignments[message.index].worker == worker
 
+    def _update_excluded_workers(self) -> None:
+        list_workers = self._job.list_excluded_workers
+        if list_workers and (workers := list_workers()) != self.excluded_workers:
+            self.excluded_workers, self._scheduled_version = workers, None
+
     def _remove_obsolete_exclusions(self) -> None:
         """A worker whose inventory lacks rows of its failed task can still read its pieces."""
         for key in list(self._exclusions):
@@ -390,7 +403,7 @@ class ExchangeRun:
             if max(len(candidates), len(self.unreachable)) > _get_range_limit():
                 self._has_deferred_rows = True
                 break
-            if self._exclusions or not (candidate[1] and ready.issuperset(candidate[1])):
+            if self._has_exclusions or not (candidate[1] and ready.issuperset(candidate[1])):
                 candidate = self._filter_holders(*candidate, ready)
             if candidate[1]:
                 candidates.append(candidate)
@@ -405,7 +418,7 @@ class ExchangeRun:
             cast(Part, part) for part in self.coverage.list_parts() if id(part) not in skipped_ids
         ]
         sizes = list(accumulate(map(len, parts), initial=0))
-        if self._exclusions or sizes[-1] <= work_budget.BLOCKS_PER_TICK:
+        if self._has_exclusions or sizes[-1] <= work_budget.BLOCKS_PER_TICK:
             return []
         count = min(
             bisect_left(sizes, _LENT_RANGES_PER_BLOCK * self._budget.block_count), len(parts)
@@ -458,7 +471,11 @@ class ExchangeRun:
         return self._registry.get_liveness(worker) in (Liveness.READY, Liveness.LATE)
 
     def _is_excluded(self, worker: str, row_range: RowRange) -> bool:
-        return (worker, None) in self._exclusions or (worker, row_range[0]) in self._exclusions
+        return (
+            worker in self.excluded_workers
+            or (worker, None) in self._exclusions
+            or (worker, row_range[0]) in self._exclusions
+        )
 
     def _create_task(
         self, worker: str, part: Part, new_ranges: Sequence[RowRange] | None = None

@@ -178,7 +178,9 @@ class JobRun:
     def lacks_holders(self) -> bool:
         """Return whether it is delayed for a cause that every job on its snapshot would meet."""
         exchange = self.exchange if self.delay_reason else None
-        return bool(exchange and exchange.unreachable and not exchange.has_failed_tasks)
+        if not exchange or exchange.has_failed_tasks or exchange.excluded_workers:
+            return False
+        return bool(exchange.unreachable)
 
     def lacks_rows_of(self, snapshot: Snapshot) -> bool:
         """Return whether `snapshot` has a block in a sample of this job's unreachable ranges."""
@@ -273,6 +275,7 @@ class JobRun:
                     self.exchange.unreachable,
                     self._locations,
                     self.exchange.failure_messages,
+                    self.exchange.excluded_workers,
                 )
         else:
             self.delay_reason = self.shared_delay_reason

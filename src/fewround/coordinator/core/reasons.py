@@ -1,6 +1,6 @@
 """The reasons for which the cluster's state delays or refuses a job."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.errors import Reason, abbreviate_names, create_reason
@@ -20,6 +20,7 @@ def describe_unreachable_rows(
     ranges: Sequence[RowRange],
     locations: BlockLocations,
     failure_messages: Mapping[str, str],
+    excluded_workers: Set[str] = frozenset(),
 ) -> Reason:
     paths = list_block_paths(snapshot, {block_id for block_id, _, _ in ranges})
     holders = sorted({name for _, names in locations.find_holders(ranges) for name in names})
@@ -38,6 +39,11 @@ def describe_unreachable_rows(
     )
     if holders:
         message += f" Last held by: {abbreviate_names(holders)}."
+    if excluded := [name for name in holders if name in excluded_workers]:
+        message += (
+            f" Drained or retired workers get no scored rows: {abbreviate_names(excluded)}."
+            " `fewround worker drain NAME --undo` ends that."
+        )
     if problems or failures:
         message += f" Unreadable: {abbreviate_names(problems + failures, limit=3)}."
     examined_paths = set(paths[:_MAXIMUM_EXAMINED_PATH_COUNT])

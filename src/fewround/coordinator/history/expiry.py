@@ -91,6 +91,24 @@ async def load_earlier_blocks(
     return blocks
 
 
+async def select_snapshots_with_blocks(
+    repository: Repository, snapshots: Iterable[tuple[str, str]], block_ids: Set[str]
+) -> set[tuple[str, str]]:
+    """Return the pairs of a dataset and a snapshot that have, or may have, any of `block_ids`."""
+    selected = set()
+    for name, snapshot_id in snapshots:
+        if not (dataset := repository.datasets.get(name)):
+            continue
+        committed_ids = await repository.load_committed_ids(name)
+        has_rows = await asyncio.to_thread(any, map(committed_ids.__contains__, block_ids))
+        if has_rows and snapshot_id in dataset.snapshots:
+            snapshot = await repository.load_snapshot(name, snapshot_id)
+            has_rows = await asyncio.to_thread(any, map(snapshot.has_block, block_ids))
+        if has_rows:
+            selected.add((name, snapshot_id))
+    return selected
+
+
 def mark_expired(dataset: DatasetRecord, snapshot_ids: Set[str]) -> DatasetRecord:
     sequences = {key: record.sequence for key, record in dataset.snapshots.items()}
     last = max([dataset.expired_sequence, *(sequences[key] for key in snapshot_ids)])

@@ -12,7 +12,11 @@ from fewround.coordinator import catalog
 from fewround.coordinator.commits.steps import run_commit
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.history import listings
-from fewround.coordinator.history.expiry import mark_expired, vacuum_dataset
+from fewround.coordinator.history.expiry import (
+    mark_expired,
+    select_snapshots_with_blocks,
+    vacuum_dataset,
+)
 from fewround.coordinator.history.reverts import create_revert
 from fewround.coordinator.history.settings import alter_dataset, check_deletion
 from fewround.coordinator.history.tags import add_tag, remove_tag
@@ -23,7 +27,12 @@ from fewround.coordinator.http.routes import create_description_response, get_da
 from fewround.coordinator.jobs.output_records import list_held_outputs, list_output_holders
 from fewround.coordinator.leadership.leader import Leader
 from fewround.coordinator.models.records import list_dataset_prefixes
-from fewround.placement.erased_rows import Erasure, add_remaining_rows, list_superseded_names
+from fewround.placement.erased_rows import (
+    Erasure,
+    add_remaining_rows,
+    list_linked_ids,
+    list_superseded_names,
+)
 from fewround.protocol.commit import CommitOutcome, DatasetDescription
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.history import (
@@ -197,9 +206,10 @@ async def _add_remaining_rows(
     leader: Leader, outcome: VacuumOutcome, erasure: Erasure
 ) -> VacuumOutcome:
     repository, name = leader.repository, outcome.dataset
-    inventories, directories = await asyncio.gather(
-        leader.driver.scan_dataset(name), leader.jobs.outputs.list_directories(name)
-    )
+    # `DirectoryReply.linked_ids` compares the last scans of all datasets.
+    others = [key for key, item in repository.datasets.items() if key != name and not item.shared]
+    inventories, *_ = await asyncio.gather(*map(leader.driver.scan_dataset, [name, *others]))
+    directories = await leader.jobs.outputs.list_directories(name)
     changes = await leader.replicas.compare_disks(repository, name, inventories)
     catalog.get_dataset(repository, name)  # it may have been deleted during the scan
     dataset = mark_expired(changes.replicas.dataset, set(outcome.expired))  # for a dry run
@@ -208,7 +218,12 @@ async def _add_remaining_rows(
         worker: list_held_outputs(repository, worker, directories.get(worker))
         for worker in list_output_holders(repository).union(directories)
     }
-    arguments = outcome, erasure, changes, needed_ids, directories, outputs
+    sources = {
+        (x.dataset, x.snapshot) for held in outputs.values() for x in held if x.dataset != name
+    }
+    block_ids = await asyncio.to_thread(list_linked_ids, erasure, changes, directories)
+    linked = await select_snapshots_with_blocks(repository, sources, block_ids)
+    arguments = outcome, erasure, changes, needed_ids, directories, outputs, linked
     return await asyncio.to_thread(add_remaining_rows, *arguments)
 
 

@@ -1,7 +1,7 @@
 """The routes that plan copies, and that drain and retire workers."""
 
 import asyncio
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -13,7 +13,11 @@ from fewround.coordinator.history.expiry import load_earlier_blocks
 from fewround.coordinator.http.middleware import create_json_response, get_submitter
 from fewround.coordinator.http.requests import read_query
 from fewround.coordinator.http.route_table import Route
-from fewround.coordinator.http.routes import create_description_response, get_local_dataset_name
+from fewround.coordinator.http.routes import (
+    create_description_response,
+    get_dataset_name,
+    get_local_dataset_name,
+)
 from fewround.coordinator.jobs.output_records import list_needed_outputs, list_output_holders
 from fewround.coordinator.leadership.leader import Leader
 from fewround.datasets.disk_changes import DiskChanges
@@ -25,10 +29,14 @@ from fewround.placement.needed_copies import iterate_earlier_keys
 from fewround.placement.rebalancing import plan_rebalancing
 from fewround.placement.repair import plan_repair
 from fewround.protocol.commit import DatasetDescription
+from fewround.protocol.datasets import FileEntry, Inventory
+from fewround.protocol.messages import DirectoryReply
 from fewround.protocol.placement import CopyPlan, DrainStatus, LastCopies
 from fewround.store.audit_lines import audit_write
 from fewround.store.changelog import NO_BLOCKS
 from fewround.store.records import DatasetRecord, HeldBlock
+
+_UNKNOWN_DIRECTORY = LastCopies(0, [], ["."], ["."])
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,16 +47,23 @@ class _Placement:
     leaving_workers: Set[str]  # the draining ones, and the retired ones that still answer
     needed_ids: Set[str]  # of the unexpired snapshots; empty if no worker has earlier blocks
 
-    async def find_last_copies(self, leader: Leader, worker: str) -> LastCopies:
-        replicas = self.changes.replicas
+    async def find_last_copies(
+        self, leader: Leader, worker: str, reply: DirectoryReply | None
+    ) -> LastCopies:
+        replicas, name = self.changes.replicas, self.changes.replicas.dataset.name
         earlier: Iterable[tuple[str, HeldBlock]] = ()
         if await asyncio.to_thread(may_hide_files, self.changes, worker):
             blocks = await load_earlier_blocks(leader.repository, replicas.dataset)
             earlier = blocks.iterate_items()
-        last = leader.driver.core.get_locations(replicas.dataset.name).inventories.get(worker)
-        files = last.files if last and worker not in replicas.workers else ()
+        files: Iterable[FileEntry] = ()
+        paths: Sequence[str] = reply.staging_paths.get(name, ()) if reply else ()
+        if worker not in replicas.workers:
+            files = (
+                leader.driver.core.get_locations(name).inventories.get(worker, Inventory()).files
+            )
+            paths = leader.workers.get_refused_drain(worker).get(name, ())
         arguments = self.changes, worker, self.leaving_workers, self.needed_ids, earlier, files
-        return await asyncio.to_thread(find_last_copies, *arguments)
+        return await asyncio.to_thread(find_last_copies, *arguments, paths)
 
 
 def create_placement_routes() -> list[Route]:
@@ -105,6 +120,7 @@ async def _drain_worker(request: web.Request, leader: Leader) -> web.Response:
     """The worker is draining before the check, so that two drains never count on each other."""
     worker = await _save_draining(request, leader, is_draining=True)
     repository, last_copies = leader.repository, {}
+    reply, saved = await _list_directories(leader, worker), leader.workers.get_refused_drain(worker)
     for name in sorted(repository.datasets):
         async with leader.commit_locks[name]:  # a retirement in progress may count on `worker`
             dataset = repository.datasets.get(name)  # None if deleted during the wait
@@ -113,12 +129,24 @@ async def _drain_worker(request: web.Request, leader: Leader) -> web.Response:
             placement = await _scan_placement(leader, name)
         replicas = placement.changes.replicas
         if worker in replicas.dataset.list_holders() | replicas.workers:
-            last_copies[name] = await placement.find_last_copies(leader, worker)
-    reply = (await leader.jobs.outputs.list_directories(worker=worker)).get(worker)
-    undeclared = [x for x in (reply.datasets if reply else ()) if x not in repository.datasets]
+            last_copies[name] = await placement.find_last_copies(leader, worker, reply)
+        elif paths := saved.get(name):  # it was undeclared, or no scan made `worker` a holder
+            is_retired = worker in replicas.dataset.retired_members
+            last_copies[name] = LastCopies(0, [], [], [] if is_retired else paths)
+    names = (*reply.datasets, *reply.other_directories) if reply else saved
+    undeclared = [name for name in names if name not in repository.datasets]
     for name in undeclared:
-        last_copies[name] = await _find_undeclared_copies(leader, name, worker)
+        if not reply:
+            last_copies[name] = LastCopies(0, [], [], saved[name])
+        elif name in reply.other_directories:
+            last_copies[name] = _UNKNOWN_DIRECTORY
+        else:
+            last_copies[name] = await _find_undeclared_copies(leader, name, worker, reply)
     last_copies = {name: found for name, found in last_copies.items() if found}
+    refusal = {name: found.uncommitted_paths for name, found in last_copies.items()}
+    await leader.workers.save_refused_drain(worker, refusal)
+    # Without a refusal, no job publishes on `worker` after that write, so it precedes this list.
+    reply = reply and await _list_directories(leader, worker)
     outputs = [output.path for output in list_needed_outputs(repository, worker, reply)]
     return create_json_response(
         DrainStatus(
@@ -131,18 +159,26 @@ async def _drain_worker(request: web.Request, leader: Leader) -> web.Response:
     )
 
 
-async def _find_undeclared_copies(leader: Leader, name: str, worker: str) -> LastCopies:
+async def _list_directories(leader: Leader, worker: str) -> DirectoryReply | None:
+    return (await leader.jobs.outputs.list_directories(worker=worker)).get(worker)
+
+
+async def _find_undeclared_copies(
+    leader: Leader, name: str, worker: str, reply: DirectoryReply
+) -> LastCopies:
     dataset = DatasetRecord(name=name, worker_count=1, replica_count=1, worker_local_paths=False)
     scanned = await leader.driver.scan_dataset(name)
     inventories = {key: inventory for key, inventory in scanned.items() if not inventory.is_share}
     replicas = await asyncio.to_thread(ReplicaIndex, dataset, inventories)
     if worker not in replicas.workers:
-        return LastCopies(0, [], [] if worker in scanned.keys() - inventories.keys() else ["."])
+        is_share = worker in scanned.keys() - inventories.keys()
+        return LastCopies(0, []) if is_share else _UNKNOWN_DIRECTORY
     changes = await asyncio.to_thread(DiskChanges, replicas, NO_BLOCKS, NO_KEYS)
     leaving = set(leader.workers.draining_workers)
     for other in leader.repository.datasets.values():
         leaving.update(other.retired_members)
-    return await asyncio.to_thread(find_last_copies, changes, worker, leaving, NO_KEYS)
+    arguments, paths = (changes, worker, leaving, NO_KEYS), reply.staging_paths.get(name, ())
+    return await asyncio.to_thread(find_last_copies, *arguments, reported_paths=paths)
 
 
 async def _undo_drain(request: web.Request, leader: Leader) -> web.Response:
@@ -172,7 +208,7 @@ async def _save_draining(request: web.Request, leader: Leader, *, is_draining: b
 
 
 async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
-    name, worker = get_local_dataset_name(request, leader), request.match_info["worker"]
+    name, worker = get_dataset_name(request, leader), request.match_info["worker"]
     query = read_query(request)
     async with leader.commit_locks[name]:
         # The scan follows the wait for `commit_locks`, during which `worker` may return.
@@ -180,6 +216,8 @@ async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
         replicas = placement.changes.replicas
         if worker in list_output_holders(leader.repository):  # `--overwrite` may wait for it
             await leader.repository.add_holders(name, {worker})
+        else:
+            get_local_dataset_name(request, leader)  # in shared storage, only outputs need this
         if worker not in (members := leader.repository.datasets[name].list_holders()):
             message = f"Worker {worker!r} is not a member of dataset {name!r}."
             raise ApiError("not_found", message + suggest_match(worker, members))
@@ -187,8 +225,10 @@ async def _retire_worker(request: web.Request, leader: Leader) -> web.Response:
             message = f"Worker {worker!r} has returned since this request began."
             raise ApiError("conflict", f"{message} To retire it anyway, repeat the command.")
         if not query.allow_loss:
-            found = await placement.find_last_copies(leader, worker)
-            reply = (await leader.jobs.outputs.list_directories(worker=worker)).get(worker)
+            reply, found = await _list_directories(leader, worker), LastCopies(0, [])
+            if not replicas.dataset.shared:
+                found = await placement.find_last_copies(leader, worker, reply)
+                reply = reply and await _list_directories(leader, worker)
             held = list_needed_outputs(leader.repository, worker, reply)
             _check_last_copies(found, [x.path for x in held if x.dataset == name], worker, replicas)
         fields = {"dataset": name, "worker": worker, "allow_loss": query.allow_loss}
@@ -209,6 +249,8 @@ def _check_last_copies(
         )
     elif found.unknown_paths:
         files = f"these temporary or unreadable files: {abbreviate_names(found.unknown_paths)}"
+    elif found.uncommitted_paths:
+        files = f"these uncommitted files: {abbreviate_names(found.uncommitted_paths)}"
     elif outputs:
         files = f"rows of these scored outputs: {abbreviate_names(outputs)}"
     else:

@@ -241,7 +241,8 @@ async def _get_missing_files(request: web.Request, leader: Leader) -> web.Respon
         message = f"Worker {worker!r} is neither a member of dataset {name!r} nor connected."
         raise ApiError("not_found", message + suggest_match(worker, workers))
     arguments = inventories, leader.replicas, leader.block_states, leader.workers.draining_workers
-    missing = await find_missing_files(leader.repository, name, worker, *arguments)
+    last = leader.driver.core.get_locations(name).inventories.get(worker)
+    missing = await find_missing_files(leader.repository, name, worker, *arguments, last)
     if missing.files or missing.renamed:
         await leader.members.record_targets(name, {worker})
     return create_json_response(missing)

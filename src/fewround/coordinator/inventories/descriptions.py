@@ -1,7 +1,7 @@
 """What the workers have and lack of a dataset's latest snapshot. Nothing here writes."""
 
 import asyncio
-from collections.abc import Container, Mapping, Set
+from collections.abc import Container, Iterable, Mapping, Set
 
 from fewround.coordinator.history.block_states import BlockStates
 from fewround.coordinator.history.expiry import load_earlier_blocks
@@ -13,7 +13,7 @@ from fewround.placement.restoration import list_missing_files
 from fewround.placement.zones import NO_ZONES, Zones
 from fewround.protocol.block_map import BlockMap
 from fewround.protocol.commit import BlockLocation, DatasetDescription, MissingFiles
-from fewround.protocol.datasets import Inventory
+from fewround.protocol.datasets import FileEntry, Inventory
 from fewround.protocol.schema import format_definition
 from fewround.protocol.truncation import truncate_locations
 from fewround.store.records import HeldBlock
@@ -41,18 +41,23 @@ async def find_missing_files(
     cache: ReplicaCache,
     block_states: BlockStates | None = None,
     draining_workers: Set[str] = frozenset(),
+    last_inventory: Inventory | None = None,
 ) -> MissingFiles:
+    """`last_inventory` is that of the worker's last scan, which counts if it is silent."""
     changes = await cache.compare_disks(repository, name, inventories)
     dataset = changes.replicas.dataset
     needed_ids: Container[str] = ()
     earlier = BlockMap(HeldBlock)
+    last_files: Iterable[FileEntry] = ()
     if worker not in changes.replicas.workers:
+        last_files = last_inventory.files if last_inventory else ()
         earlier = await load_earlier_blocks(repository, dataset)
     if len(earlier) or await asyncio.to_thread(any, iterate_earlier_keys(changes)):
         needed_ids = await (block_states or BlockStates(repository)).load_all_needed_ids(dataset)
     leaving = {*draining_workers, *dataset.retired_members}
     blocks = (block for _, block in earlier.iterate_items())
-    return await asyncio.to_thread(list_missing_files, worker, changes, needed_ids, leaving, blocks)
+    arguments = worker, changes, needed_ids, leaving, blocks, last_files
+    return await asyncio.to_thread(list_missing_files, *arguments)
 
 
 def _create_description(changes: DiskChanges, single_zone_keys: Set[str]) -> DatasetDescription:

@@ -57,10 +57,9 @@ def list_held_outputs(
 ) -> list[HeldOutput]:
     """Return the outputs that `worker` has, has staged, or is about to publish.
 
-    Unless `reply` lists its directories, it may have each one that the store records for it.
+    Unless `reply.owns_outputs`, it may also have each one that the store records for it.
     """
-    listed = reply.outputs if reply else None
-    outputs = {output.path: output for output in listed or ()}
+    outputs = {output.path: output for output in (reply.outputs if reply else ())}
     datasets = {}  # by job id
     for record in repository.get_records(OUTPUT_PREFIX).values():
         candidates = [] if is_abandoned(repository, record) else [record]
@@ -68,7 +67,7 @@ def list_held_outputs(
             candidates.insert(0, record.replaced)
         for item in candidates:
             datasets[item.job_id] = item.dataset
-            is_unknown = listed is None or is_unfinished(repository, item)
+            is_unknown = not (reply and reply.owns_outputs) or is_unfinished(repository, item)
             if is_unknown and worker in omit_retired_workers(repository, item).workers:
                 outputs.setdefault(item.name, HeldOutput(item.name, item.job_id, "", ""))
 

@@ -7,13 +7,13 @@ from collections.abc import Coroutine, Iterable, Mapping, Set
 from contextlib import suppress
 from functools import partial
 from typing import Any, Literal
-from weakref import WeakKeyDictionary
 
 import msgspec
 import structlog
 import xxhash
 from msgspec.structs import replace
 
+from fewround.coordinator.connections.worker_settings import list_drained_workers
 from fewround.coordinator.core.worker_registry import Liveness
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.jobs.active_job import ActiveJob
@@ -51,7 +51,6 @@ class Outputs:
         self._calls = OutputCalls(driver)
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by name
         self._cleaned_names: set[str] = set()  # those for which `_clean_output` runs
-        self._draining_holders = WeakKeyDictionary[asyncio.Task[None], set[str]]()  # by job
         self.record_reply = self._calls.record_reply
 
     def check_name(self, job_id: str, submission: ScoringSubmission) -> None:
@@ -62,6 +61,11 @@ class Outputs:
             if owner:
                 problem = f"Job {owner.job_id} has written the output {record.name!r}."
                 raise _refuse_name(record.name, problem, True)
+
+    def list_excluded_workers(self, dataset: str) -> Set[str]:
+        """Return the workers that may be stopped without a further check, so get no scored rows."""
+        retired = self._repository.datasets[dataset].retired_members
+        return list_drained_workers(self._repository).union(retired)
 
     async def list_directories(
         self, dataset: str | None = None, worker: str | None = None
@@ -114,7 +118,8 @@ class Outputs:
         self, job_id: str, job: ActiveJob, submission: ScoringSubmission, files: PublicationRequest
     ) -> Publication:
         holders = files.files.keys()
-        if self._has_new_draining_holder(job, holders):
+        list_excluded = partial(self.list_excluded_workers, submission.dataset)
+        if holders & list_excluded():
             return Publication()
         record = self._create_next_record(job_id, submission)
         required = {*record.workers, *(record.replaced.workers if record.replaced else ())}
@@ -145,13 +150,16 @@ class Outputs:
             backup_workers=tuple(sorted(owners.union(record.backup_workers))),
         )
         await job.retry_while_full(partial(_save_job_record, self._repository, record))
-        if self._has_new_draining_holder(job, holders):  # a later drain finds the record
+        if holders & list_excluded():  # a later drain finds the record
             return Publication()
         requests = {x: replace(requests[x], step="publish", is_required=True) for x in workers}
         if not _are_done(replies := await wait(requests, workers), workers, job_id):
             return Publication()
-        record = replace(record, workers=tuple(holders), is_published=True)
+        finishing = tuple(sorted({*record.backup_workers, *holders}))
+        record = replace(record, workers=(*holders,), is_published=True, backup_workers=finishing)
         await job.retry_while_full(partial(_save_job_record, self._repository, record))
+        if holders & list_excluded():  # a retirement was checked during the first record's write
+            return Publication()
         return Publication({worker: {replies[worker].message} for worker in holders})
 
     def _create_next_record(self, job_id: str, submission: ScoringSubmission) -> OutputRecord:
@@ -260,13 +268,6 @@ class Outputs:
     def _may_complete(self, record: OutputRecord) -> bool:
         """Return whether the job has published its files, and may still end in any state."""
         return record.is_published and is_unfinished(self._repository, record)
-
-    def _has_new_draining_holder(self, job: ActiveJob, holders: Set[str]) -> bool:
-        """Its drain may have succeeded already. Another attempt gives it only its last copies."""
-        known = self._draining_holders.setdefault(job.task, set())
-        workers = (holders & self._registry.draining_workers) - known
-        known |= workers
-        return bool(workers)
 
     def _needs_cleaning(self, record: OutputRecord) -> bool:
         has_backups = bool(record.replaced or record.backup_workers)

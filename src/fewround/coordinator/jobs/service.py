@@ -340,11 +340,12 @@ class JobService:
     ) -> Result:
         """With `is_committed`, `snapshot` is the candidate of an `EarlyRun`."""
         repository, has_commit = self._repository, get_commit(submission) is not None
-        publish_files = None
+        publish_files = list_excluded = None
         if isinstance(submission, ScoringSubmission):
             self.outputs.check_name(status.job_id, submission)
             arguments = status.job_id, self.active[status.job_id], submission
             publish_files = partial(self.outputs.publish_files, *arguments)
+            list_excluded = partial(self.outputs.list_excluded_workers, status.dataset)
         fits, new_blocks = await catalog.load_fits(repository, submission), None
         kind, deliveries, removed_blocks = get_job_kind(submission), {}, None
         if kind.previous_field and (previous := fits.get(kind.previous_field)):
@@ -381,6 +382,7 @@ class JobService:
             client=submission.client,
             expected_share=estimate_work_share(submission, fits, new_blocks, snapshot.row_count),
             get_latest_commit=get_latest_commit,
+            list_excluded_workers=list_excluded,
         )
         data = DataIdentity(status.dataset, snapshot.id)
         program = create_program(submission, fits, new_blocks, deliveries, data)

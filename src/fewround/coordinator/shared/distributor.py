@@ -19,6 +19,7 @@ from fewround.protocol.datasets import Inventory, RowRange, Snapshot
 from fewround.protocol.messages import ShareReport
 from fewround.protocol.shares import Failure, ShareItem
 from fewround.protocol.sources import Source, TableSchema, decode_pinned_source, decode_source
+from fewround.store.interface import StoreFullError
 from fewround.store.records import DatasetRecord, HeldBlock
 from fewround.store.repository import Repository
 
@@ -176,7 +177,8 @@ class Distributor:
         workers = frozenset(worker.name for worker in self._workers.list_responsive())
         is_in_use = self._is_in_use() and (self.plan.has_surplus or self.is_committing)
         state = dataset.sequence, dataset.shared and dataset.shared.copy_count, is_in_use
-        return self._change_count, workers, registry.draining_workers, state
+        leaving = registry.draining_workers, dataset.retired_members
+        return self._change_count, workers, leaving, state
 
     def _list_open_snapshots(self) -> list[Snapshot]:
         jobs = (run.job for run in self._driver.core.jobs.values())
@@ -210,8 +212,8 @@ class Distributor:
         assert dataset.shared
         links = {worker.name: self.links[worker.name] for worker in responsive}
         states = {name: link.states for name, link in links.items()}
-        draining = self._workers.registry.draining_workers
-        workers = [worker for worker in responsive if worker.name not in draining] or responsive
+        leaving = self._workers.registry.draining_workers.union(dataset.retired_members)
+        workers = [worker for worker in responsive if worker.name not in leaving] or responsive
         self._retrying_workers &= links.keys()
         retrying, reported_keys = set(self._retrying_workers), self._reported_keys
         self._reported_keys, setting = set(), (links, workers, dataset.shared.copy_count)
@@ -226,6 +228,9 @@ class Distributor:
             changed_keys if setting == self._planned_setting else None,
         )
         plan = await asyncio.to_thread(create_plan, inputs, self.plan)
+        if receivers := {name for name, x in plan.changes.items() if x} - {*dataset.other_holders}:
+            with suppress(StoreFullError):  # jobs must run in a full store
+                await self._repository.add_holders(self.name, receivers)  # for erasures
         for name, link in links.items():
             if (name in plan.changes or name in retrying) and self.links.get(name) is link:
                 link.send_changes(plan.changes.get(name, {}), self._schemas, name in retrying)
