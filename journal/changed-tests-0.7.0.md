@@ -59,10 +59,12 @@ Holds are no longer part of results:
 
 - `placement/test_missing_files.py`, the missed correction of a worker that shares no other file: the list no longer overwrites an unexpired snapshot's last copy. The test expects
   the file as `blocked`, and then the same list as before once another worker has retained that copy.
+- `end_to_end/operations/test_worker_replacement.py`, the missed correction, and `test_returning_workers.py`, the repair of both replicas: by the same rule, each first expects the
+  outdated file as blocked. It then expires the earlier snapshot, and requires the same list and bytes as before.
 - `end_to_end/scoring/test_scoring_faults.py`, `test_overwrite_needs_no_retired_worker`: a scored output now refuses a drain and a retirement. The test expects both refusals, retires with
   `allow_loss`, and requires the same output as before.
 - `coordinator/jobs/test_repeated_requests.py`, the scan that saves a member: it retires the worker in the store, since the set in memory is gone. Its assertion is unchanged.
-- `worker/test_output_directory.py`: the injection of crashes has moved into a helper. Its assertions are unchanged.
+- `worker/test_output_directory.py`: the injection of crashes has moved into a helper, and `list_outputs` returns a pair. Its assertions are unchanged.
 
 ## Stores, requests and access
 

@@ -23,6 +23,8 @@ None of the other options was built, so they have no measurements.
 | Do two datasets share a directory? | Assume so, for each block that both have | Compare inodes or paths. `block vacuum` often runs on the producer's machine, and the link may exist only on a worker |
 | How is a stopped target of a plan remembered? | As one of the dataset's `other_holders` | As a member. Every scan's commit would then wait for it, and refuse it as a new member without files |
 | What ends a retirement? | `worker drain --undo`, which the manual already prescribed for a name that returns | A new file on the worker. A producer that still mirrors to it would end the retirement every night |
+| Which draining workers get no scored rows? | All, except those whose drain was refused for last copies | All. A fit may use a draining worker's last copy, and the remedy of a refusal for an output must work before those are copied |
+| What does the store keep of a refused drain? | Three uncommitted paths for each dataset | Every block id, so that a copy could end the refusal of a silent worker. One record has all workers, and an unreadable file has no id |
 | Which superseded files have the erased rows? | List them all | Those that the glob matches. The rows may have been in a file of another name or partition |
 | Does `block vacuum` delete superseded files? | No, as before: `--erase` lists them | Yes. It would delete, without being asked, files that no snapshot ever showed |
 

@@ -58,6 +58,28 @@ def test_any_sequence_of_segments_and_batches_keeps_its_rows(seed):
     check_subsets(generator, builder.finish_segment(), expected)
 
 
+def test_no_value_of_a_dropped_source_remains():
+    generator, label, amount = np.random.default_rng(0), "erased-label", 1234.56789
+    tables = []
+    for index in range(3):
+        has_claim = np.arange(3000) % 100 == 0
+        names = generator.choice(["a", "b"], 3000).astype(object)
+        amounts = np.where(has_claim, 7.0, 0.0)
+        if not index:
+            names[:201], amounts[0] = label, amount
+        notes = pa.array(names, mask=~has_claim)
+        tables.append(pa.table({"name": names, "note": notes, "amount": amounts}))
+    sources = create_sources(tables)
+    first, second = MemoryBuilder(), MemoryBuilder()
+    for (batch,) in sources:
+        first.add_batch(batch)
+    second.add_segment(first.finish_segment(), np.arange(3) > 0)
+    check_subsets(generator, second.finish_segment(), sources[1:])
+    for value in (label.encode(), np.float64(amount).tobytes()):
+        assert value in first.sparse_file.getvalue()
+        assert value not in second.file.getvalue() + second.sparse_file.getvalue()
+
+
 def test_late_claims_replace_only_the_sparse_buffer():
     generator, tables = np.random.default_rng(0), draw_monthly_tables(0, 3000, 6)
     sources, builder = create_sources(tables), MemoryBuilder(HINTS)

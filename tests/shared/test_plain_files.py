@@ -102,6 +102,35 @@ def test_an_erasure_releases_the_copies_of_an_earlier_snapshot(cluster, store, n
     check_fit(cluster, name, create_rows(1), snapshot="latest")
 
 
+def test_an_erasure_lists_a_worker_that_had_files_between_two_commits(cluster, store, name):
+    for month in range(9):
+        store.write_object(f"s3://lake/{name}/{month}.parquet", encode_parquet(create_rows(month)))
+    cluster.kill(worker := cluster.worker_names[0])
+    cluster.client.create_dataset(name, location=f"s3://lake/{name}")
+    cluster.client.commit_dataset(name)
+    cluster.recover()
+    wait_until(lambda: list_copies(cluster, worker, name))
+    cluster.kill(worker)
+    cluster.client.commit_dataset(name, remove="[0-7].parquet", expect_rows=4000)
+    assert cluster.client.vacuum_dataset(name, erase="[0-7].parquet")["former_workers"] == [worker]
+
+
+def test_an_output_is_overwritten_once_its_lost_worker_is_retired(cluster, store, name):
+    for month in range(3):
+        store.write_object(f"s3://lake/{name}/{month}.parquet", encode_parquet(create_rows(month)))
+    client = cluster.client
+    client.create_dataset(name, location=f"s3://lake/{name}")
+    client.commit_dataset(name)
+    fit = client.fit(name, "claims ~ age")
+    cluster.kill(worker := client.predict(fit, output_dataset="prices")["outputs"][0]["worker"])
+    with pytest.raises(ClientError, match="outputs: prices"):
+        client.retire_worker(name, worker)
+    client.retire_worker(name, worker, allow_loss=True)
+    cluster.recover()
+    result = client.predict(fit, output_dataset="prices", overwrite=True)
+    assert result["row_count"] == 12_000 and worker not in [x["worker"] for x in result["outputs"]]
+
+
 @pytest.mark.parametrize("bucket", ["lake", "versioned"])
 def test_an_overwritten_object_is_never_mixed_into_its_snapshot(cluster, store, name, bucket):
     uri, rows = f"s3://{bucket}/{name}/part-0.parquet", create_rows(0)

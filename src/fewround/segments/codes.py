@@ -33,7 +33,7 @@ class Codes:
 def check_types(
     type_columns: Mapping[str, Column], columns: Mapping[str, Column], names: Iterable[str]
 ) -> dict[str, Column]:
-    """Return `type_columns` with a row of each column that first has a value in `columns`.
+    """Return `type_columns` with a constant row of each column that first has a value in `columns`.
 
     Raise `SegmentMismatchError` if a column of `names` is missing or has another type.
     """
@@ -46,7 +46,7 @@ def check_types(
         if not is_packable(column):
             raise SegmentMismatchError(f"The values of column {name!r} cannot be packed.")
         if name not in types:
-            types[name] = _select_valid_row(column)
+            types[name] = _create_constant_row(column)
         if _describe_type(column) != _describe_type(types[name]):
             raise SegmentMismatchError(f"Column {name!r} has another type than in earlier rows.")
     return types
@@ -63,8 +63,33 @@ def _describe_type(column: Column) -> tuple[object, ...]:
 
 def _select_valid_row(column: Column) -> Column:
     """Return a copy of the first row that is not null, if there is one."""
+    if is_entirely_null(column):
+        return replace(_create_constant_row(column), nulls=np.ones(1, np.bool_))
     row = 0 if column.nulls is None else int(column.nulls.argmin())
     return repeat_row(slice_column(column, row, row + 1), 1)
+
+
+def _create_constant_row(column: Column) -> Column:
+    """Return a row of the type of `column` with none of its values, which may be erased later."""
+    dtype = get_entries(column).dtype
+    dictionary = np.array(["0" if dtype.kind == "O" else 0], dtype)
+    return replace_rows(column, np.zeros(1, np.uint8), dictionary)
+
+
+def drop_unused_values(column: Column) -> Column:
+    """Return the same rows, without other rows' values in the dictionary or in null rows."""
+    if not len(values := column.values):
+        return column
+    if is_entirely_null(column):
+        return repeat_row(_select_valid_row(column), len(values))
+    if column.nulls is not None:
+        values = np.where(column.nulls, values[column.nulls.argmin()], values)
+    if column.dictionary is None:
+        return replace(column, values=values)
+    is_used = find_used_entries(values, len(column.dictionary))
+    indices = (np.cumsum(is_used) - 1).astype(values.dtype)
+    dictionary = column.dictionary[is_used]
+    return replace_rows(column, gather_entries(indices, values), dictionary, column.nulls)
 
 
 def get_value_dtype(column: Column) -> np.dtype[Any]:

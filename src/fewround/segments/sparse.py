@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,6 +18,7 @@ from fewround.segments.buffers import BufferWriter, OutputFile
 from fewround.segments.codes import (
     check_types,
     copy_rows,
+    drop_unused_values,
     get_value_dtype,
     join_columns,
     replace_rows,
@@ -90,12 +92,17 @@ def _select_sources(chunk: SparseChunk, source_indices: NDArray[np.int64]) -> Sp
     sources = source_indices[chunk.source_indices]
     is_kept = sources >= 0
     rows, positions = find_true_indices(is_kept), np.cumsum(is_kept, dtype=np.uint32) - 1
+
+    def select(column: Column, indices: NDArray[np.integer[Any]]) -> Column:
+        selected = select_rows(column, indices)
+        return selected if source_indices.min() >= 0 else drop_unused_values(selected)
+
     return SparseChunk(
         sources[rows].astype(np.uint32),
         chunk.row_offsets[rows],
-        {name: select_rows(column, rows) for name, column in chunk.columns.items()},
+        {name: select(column, rows) for name, column in chunk.columns.items()},
         {
-            name: SparseColumn(positions[item.row_indices[kept]], select_rows(item.column, kept))
+            name: SparseColumn(positions[item.row_indices[kept]], select(item.column, kept))
             for name, item in chunk.sparse_columns.items()
             if len(kept := np.flatnonzero(is_kept[item.row_indices]))
         },

@@ -154,13 +154,13 @@ def test_worker_that_may_be_stopped_gets_no_scored_rows(cluster, operator, comma
     ],
 )
 def test_unreadable_file_refuses_a_drain_even_once_it_is_silent(cluster, operator, path):
-    write_file(cluster.data_root / "w1" / path, operator.versions[1][2][:99])
+    write_file(cluster.data_root / "w2" / path, operator.versions[1][2][:99])
     name = path.partition("/")[0]
-    assert get_refused_drain(cluster.client, "w1")["last_copies"][name]["unknown_paths"]
-    operator.kill_worker("w1")
-    assert "An earlier drain" in cluster.run_command("worker", "drain", "w1", exit_code=3).stdout
-    cluster.client.undo_drain("w1")
-    assert cluster.client.drain_worker("w1")["status"] == "drained"
+    assert get_refused_drain(cluster.client, "w2")["last_copies"][name]["unknown_paths"]
+    operator.kill_worker("w2")
+    assert "An earlier drain" in cluster.run_command("worker", "drain", "w2", exit_code=3).stdout
+    cluster.client.undo_drain("w2")
+    assert cluster.client.drain_worker("w2")["status"] == "drained"
 
 
 def test_refusal_for_an_uncommitted_file_outlasts_the_leader(cluster, operator):
@@ -173,6 +173,8 @@ def test_refusal_for_an_uncommitted_file_outlasts_the_leader(cluster, operator):
     assert found["uncommitted_paths"] == [operator.versions[1][0]]
     with pytest.raises(ClientError, match="these uncommitted files"):
         cluster.client.retire_worker(DATASET, "w1")
+    with pytest.raises(ClientError, match="no scan of worker 'w1'"):
+        cluster.client.find_missing_files(DATASET, "w1")
 
 
 def test_missing_list_keeps_the_uncommitted_file_of_a_silent_worker(cluster, operator):
@@ -180,7 +182,9 @@ def test_missing_list_keeps_the_uncommitted_file_of_a_silent_worker(cluster, ope
     write_table(create_month("corrected"), operator.get_directory("w1") / path)
     cluster.client.get_dataset(DATASET)
     operator.kill_worker("w1")
-    assert [x["path"] for x in cluster.client.find_missing_files(DATASET, "w1")["blocked"]] == [path]
+    assert [x["path"] for x in cluster.client.find_missing_files(DATASET, "w1")["blocked"]] == [
+        path
+    ]
 
 
 def test_erasure_lists_the_files_that_scans_skip(cluster, operator):

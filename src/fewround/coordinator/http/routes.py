@@ -241,7 +241,11 @@ async def _get_missing_files(request: web.Request, leader: Leader) -> web.Respon
         message = f"Worker {worker!r} is neither a member of dataset {name!r} nor connected."
         raise ApiError("not_found", message + suggest_match(worker, workers))
     arguments = inventories, leader.replicas, leader.block_states, leader.workers.draining_workers
-    last = leader.driver.core.get_locations(name).inventories.get(worker)
+    if not (last := leader.driver.core.get_locations(name).inventories.get(worker)):
+        message = (
+            f"The leader has no scan of worker {worker!r}, so any copy could overwrite a file."
+        )
+        raise ApiError("conflict", f"{message} Start that worker, and repeat the command.")
     missing = await find_missing_files(leader.repository, name, worker, *arguments, last)
     if missing.files or missing.renamed:
         await leader.members.record_targets(name, {worker})
