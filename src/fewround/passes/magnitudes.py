@@ -8,17 +8,21 @@ from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fewround.columns.operations import get_float_values, mark_other_rows, select_rows
+from fewround.expressions.conditions import relax_condition
 from fewround.model.design.column_types import interpret_column
-from fewround.model.design.selection import ColumnPlan, Selection
+from fewround.model.design.design import Input, Roles
+from fewround.model.design.selection import ColumnPlan, Selection, create_selection_roles
 from fewround.model.design.stored_types import ConversionError
 from fewround.protocol.aggregate import FloatArray, Range
 from fewround.protocol.rows import Batch, Column
 
 # Beyond these, a value is a rounding error or a placeholder. Like a zero, it has no unit.
 _MINIMUM_MAGNITUDE, _MAXIMUM_MAGNITUDE = 1e-9, 1e15
+MINIMUM_SCALE_VALUE_COUNT = 32  # for a geometric mean, of a fit or of a file
 _SAMPLE_ROW_COUNT = 2**13  # of a batch
 _MINIMUM_SAMPLED_VALUE_COUNT = 2**8  # with fewer, the sample is drawn again from the nonzero rows
 _GOLDEN_RATIO = (5**0.5 - 1) / 2  # unlike a stride, its multiples follow no period of the rows
@@ -52,6 +56,18 @@ def compute_logarithms(column: Column) -> tuple[FloatArray, NDArray[np.bool_]]:
     return np.log(np.where(has_unit, magnitudes, 1.0)), has_unit
 
 
+def create_measuring_roles(roles: Roles, name: str) -> Roles:
+    """Return the roles that select the rows in which the column `name` is measured.
+
+    They lack the conditions on that column, which would exclude its values in another unit.
+    """
+    where = roles.where
+    if where:
+        condition = relax_condition(where.expression, name)
+        where = Input(where.name, condition) if condition else None
+    return replace(create_selection_roles(roles), where=where)
+
+
 def sample_logarithms(
     batch: Batch,
     name: str,
@@ -59,13 +75,14 @@ def sample_logarithms(
     selection: Selection,
     counts: FloatArray | None = None,
 ) -> tuple[FloatArray, FloatArray]:
-    """Return the arguments of `Magnitudes.add_sample`, for the rows in which `name` is read.
+    """Return the arguments of `Magnitudes.add_sample`, for the rows of `create_measuring_roles`.
 
-    Those are all rows for a column of `where`. `counts` has each row's multiplicity.
+    `selection` is that of `plan`. `counts` has each row's multiplicity.
     """
-    rows, row_count = selection.row_indices, selection.row_count
     if name in plan.condition_names:
-        rows, row_count = None, batch.row_count
+        roles = create_measuring_roles(plan.roles, name)
+        selection = Selection(batch, ColumnPlan(roles, ()), False)
+    rows, row_count = selection.row_indices, selection.row_count
     column = batch.columns.get(name)
     if not (column and row_count and column.kind in ("integer", "float", "string")):
         return np.zeros(0), np.zeros(0)

@@ -49,6 +49,18 @@ def test_small_day_without_claims_among_rewritten_files(settings, file_count, mu
     assert document["changes"]["new_blocks"]["part_ratio"] < 1.5
 
 
+@PATHS
+@pytest.mark.parametrize("multiplier", [0, 1, 10])
+def test_file_without_a_total_of_its_own_gets_its_ratio(settings, multiplier, monkeypatch):
+    previous, files = fit_claims(**settings), create_files(8, 10_000)
+    files["day"] = create_policies(500, 2).eval(f"claims = {multiplier} * claims")
+    expected = run_night(previous, files, BOUNDS)["changes"]["new_blocks"]["small_part_ratio"]
+    monkeypatch.setattr(delivery_parts, "_MAXIMUM_FILE_COUNT", 4)
+    document = run_night(previous, files, BOUNDS)
+    assert document["changes"]["new_blocks"]["small_part_ratio"] == pytest.approx(expected, 1e-4)
+    assert list_broken_names(document) == ["delivery_ratio"] * (multiplier != 1)
+
+
 def predict_nothing(*_):
     yield from ()
 

@@ -31,6 +31,7 @@ from fewround.passes.binding.levels import (
 )
 from fewround.passes.contract import SegmentSelection
 from fewround.passes.entry_conditions import apply_entry_conditions
+from fewround.passes.magnitudes import MINIMUM_SCALE_VALUE_COUNT
 from fewround.passes.segment_hints import create_hints
 from fewround.passes.shared_cache import compute_key
 from fewround.passes.sparse_rows import (
@@ -221,7 +222,14 @@ class _SegmentBinder:
         request = structs.replace(self.request, roles=roles, queries=(query,))
         names = [name for name in request.list_columns() if name in self._segment.roles]
         sample = sample_uniformly(self._segment, is_read, names) if is_read.any() else None
-        return request.summarize_merged_batches([sample] if sample else [])
+        result = request.summarize_merged_batches([sample] if sample else [])
+        if result.summaries[0].magnitudes.sample_count >= MINIMUM_SCALE_VALUE_COUNT:
+            return result
+        # The selected values are rare, unless the column has none with a unit, as text has none.
+        values = structs.replace(request, roles=Roles(column_types=roles.column_types))
+        batches = [self._list_values(values.list_columns(), is_read)] if is_read.any() else []
+        has_unit = values.summarize_batches(batches).summaries[0].magnitudes.sample_count
+        return self._read_merged_rows(request, is_read) if has_unit else result
 
     def _compute_minimum(self, item: Input) -> float:
         """Return a lower bound on `item` in the selected rows, or -inf if it may be invalid."""

@@ -1,9 +1,10 @@
 """The totals of a delivery's blocks under an earlier fit, from which its limits are checked."""
 
 import math
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
@@ -25,7 +26,13 @@ from fewround.passes.entry_conditions import create_entry_batch
 from fewround.passes.inference.likelihood import MAXIMUM_MEAN
 from fewround.passes.merged_rows import has_sparse_input
 from fewround.passes.refit.entry_sums import compile_entry_sums, find_entry_classes, sum_by_entry
-from fewround.passes.refit.file_scales import FileScales, accumulate_scales, add_segment_scales
+from fewround.passes.refit.file_scales import (
+    FileScales,
+    ScaleAccumulator,
+    accumulate_scales,
+    add_segment_scales,
+)
+from fewround.passes.refit.outlier_files import OutlierIds, add_outliers
 from fewround.passes.refit.rate_changes import FittedModel
 from fewround.passes.segment_hints import create_design_hints
 from fewround.passes.sparse_rows import (
@@ -41,10 +48,14 @@ from fewround.protocol.specification import ModelSpecification
 from fewround.segments.format import SPARSE_ROLES, Segment, SegmentHints
 
 OTHER_BLOCKS = ""  # as the first of `DeliveryRequest.block_ids`, it stands for all unlisted ones
+# A small part, or a single file, differs more from the rest than a large one, as one branch does.
+SMALL_PART_ALLOWANCE = 3.0
+_OUTLIER_DEVIATION_COUNT = 3.5  # a divided file needs more than 5 only as a whole
 _LANE_COUNT = 1024
 _MAXIMUM_RESIDUAL = math.sqrt(MAXIMUM_MEAN)
 # A segment is read if it has more selected rows than this for each merged row and class of entries.
 _MINIMUM_MULTIPLICITY = 0.4
+_FileTotals = defaultdict[str, FloatArray]  # `actual`, `expected` and `variance`, by block id
 
 
 @dataclass(slots=True)
@@ -60,7 +71,8 @@ class BlockTotals:
     ranges: tuple[Range, ...] = ()  # of each of `DeliveryRequest.variable_indices`
     single_claim_count: int = 0  # with `factor_index`, the rows whose weighted response is 1
     fractional_count: int = 0  # and those in which it is no integer
-    scales: tuple[FileScales, ...] = ()  # of each of `DeliveryRequest.unit_names`
+    scales: tuple[FileScales, ...] = ()  # of each of `DeliveryRequest.unit_scales`
+    outlier_ids: OutlierIds = field(default_factory=dict)  # unlisted files with an unusual ratio
 
 
 class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
@@ -71,7 +83,9 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
     factor_index: int | None = None  # gives a total for each of its levels instead
     variance_model: ModelSpecification | None = None  # replaces the variance function of `model`
     variable_indices: tuple[int, ...] = ()
-    unit_names: tuple[str, ...] = ()  # columns of `model`; they need `block_ids`
+    # The name and the fitted geometric mean of columns of `model`. They need `block_ids`.
+    unit_scales: tuple[tuple[str, float], ...] = ()
+    dispersion: float = 1.0  # for `BlockTotals.outlier_ids`
 
     @property
     def merges_blocks(self) -> bool:
@@ -89,7 +103,7 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
         magnitudes, counts = np.zeros((2, count, len(ranges)))
         periods = np.zeros((count, len(self.model.sparse_periods)))
         arrays = actual, expected, variance, residual_squares, magnitudes, counts, periods
-        scales = tuple(FileScales() for _ in self.unit_names)
+        scales = tuple(FileScales(*np.zeros((2, count))) for _ in self.unit_scales)
         return BlockTotals(*arrays, ranges=ranges, scales=scales)
 
     def list_columns(self) -> Sequence[str]:
@@ -97,13 +111,13 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
 
     @contextmanager
     def accumulate(self, result: BlockTotals, row_count: int) -> Iterator[Callable[[Batch], None]]:
-        encoder = Encoder(self.model.design)
+        encoder, unlisted = Encoder(self.model.design), _create_file_totals()
 
         def add_batch(batch: Batch) -> None:
             if (rows := encoder.encode_valid_batch(batch)).row_count:
-                self._add_rows(result, rows, batch.block_id)
+                self._add_rows(result, unlisted, rows, batch.block_id)
 
-        with accumulate_scales(result.scales, self.model.design, self.unit_names) as add_scales:
+        with accumulate_scales(self._list_accumulators(result), self.model.design) as add_scales:
             add_slices = limit_batch_rows(add_batch, encoder)
 
             def add_all(batch: Batch) -> None:
@@ -111,6 +125,7 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
                 add_scales(batch)
 
             yield add_all
+        self._add_outliers(result, unlisted)
 
     def get_segment_hints(self) -> SegmentHints | None:
         return create_design_hints(self.model.design)
@@ -133,11 +148,11 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
         selections: Sequence[SegmentSelection],
         check_interrupt: Callable[[], None],
     ) -> None:
-        encoder = Encoder(self.model.design)
+        encoder, unlisted = Encoder(self.model.design), _create_file_totals()
+        accumulators = self._list_accumulators(result)
         for selection in selections:
-            self._add_merged_rows(result, selection, check_interrupt)
-            arguments = self.model.design, self.unit_names, selection, check_interrupt
-            add_segment_scales(result.scales, *arguments)
+            self._add_merged_rows(result, unlisted, selection, check_interrupt)
+            add_segment_scales(accumulators, self.model.design, selection, check_interrupt)
             segment = selection.segment
             names = [name for name in encoder.column_names if name in segment.roles]
             sparse = list_role_names(segment, names, *SPARSE_ROLES), names, check_interrupt
@@ -145,7 +160,8 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
                 for sign, item in ((1, batch), (-1, clear_sparse_columns(segment, batch))):
                     for part in slice_batch(item, encoder.row_limit):
                         if (rows := encoder.encode_valid_batch(part)).row_count:
-                            self._add_rows(result, rows, batch.block_id, sign)
+                            self._add_rows(result, unlisted, rows, batch.block_id, sign)
+        self._add_outliers(result, unlisted)
 
     @cached_property
     def _indices(self) -> dict[str, int]:
@@ -155,15 +171,47 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
     def _variance_family(self) -> Family:
         return get_family(self.variance_model or self.model.design.specification)
 
+    def _list_accumulators(self, result: BlockTotals) -> list[ScaleAccumulator]:
+        pairs = zip(self.unit_scales, result.scales, strict=True)
+        return [ScaleAccumulator(*scale, item, self._indices) for scale, item in pairs]
+
+    def _add_outliers(self, result: BlockTotals, unlisted: _FileTotals) -> None:
+        if not unlisted:
+            return
+        actual, expected, variance = np.transpose(list(unlisted.values()))
+        deviations = np.sqrt(self.dispersion * abs(variance))
+        is_outlier = (actual * SMALL_PART_ALLOWANCE < expected) | (
+            actual > SMALL_PART_ALLOWANCE * expected
+        )
+        noise = _OUTLIER_DEVIATION_COUNT * deviations
+        is_outlier &= noise < np.minimum(abs(actual - expected), expected)
+        scores = np.log((np.maximum(actual, 0) + deviations) / (expected + deviations))
+        add_outliers(result.outlier_ids, list(unlisted), scores, is_outlier)
+
+    def _add_file_sums(
+        self, result: BlockTotals, unlisted: _FileTotals, block_ids: Sequence[str], sums: FloatArray
+    ) -> None:
+        """`sums` has a row for each of `block_ids`."""
+        _add_sums(result, [self._indices.get(block_id, 0) for block_id in block_ids], sums)
+        if OTHER_BLOCKS in self._indices:
+            for block_id, row in zip(block_ids, sums, strict=True):
+                if block_id not in self._indices:
+                    unlisted[block_id] += row[:3]
+
     def _add_rows(
-        self, result: BlockTotals, rows: EncodedBatch, block_id: str, sign: int = 1
+        self,
+        result: BlockTotals,
+        unlisted: _FileTotals,
+        rows: EncodedBatch,
+        block_id: str,
+        sign: int = 1,
     ) -> None:
         result.row_count += sign * rows.row_count
         if self.factor_index is None:
             sums = self._sum_claim_values(rows)
             for numbers in self._iterate_numbers(result, rows):
                 sums += _sum_magnitudes(numbers)
-            _add_sums(result, [self._indices.get(block_id, 0)], sign * np.array([sums]))
+            self._add_file_sums(result, unlisted, [block_id], sign * np.array([sums]))
             return
         values = self._list_row_values(result, rows)
         levels, count = get_values(rows.factors[self.factor_index]), len(result.actual)
@@ -238,7 +286,11 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
         return structs.replace(design, roles=roles) if is_separable else design
 
     def _add_merged_rows(
-        self, result: BlockTotals, selection: SegmentSelection, check_interrupt: Callable[[], None]
+        self,
+        result: BlockTotals,
+        unlisted: _FileTotals,
+        selection: SegmentSelection,
+        check_interrupt: Callable[[], None],
     ) -> None:
         segment, design = selection.segment, self._split_exposure(selection.segment)
         is_used, exposures = segment.select_entries(selection.is_selected), np.ones(1)
@@ -256,9 +308,14 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
         power = self._variance_family.parameter or 1.0
         exponents = [0, 1, power, 2, *[1] * len(self.model.sparse_periods)]
         table[:, : len(exponents)] *= exposures[:, np.newaxis] ** exponents
-        indices = np.array([self._indices.get(source[0], 0) for source in segment.sources])
-        _add_sums(result, indices[segment.entries.source_indices], table[:, :-1])
+        sums = np.zeros((len(segment.sources), table.shape[1] - 1))
+        np.add.at(sums, segment.entries.source_indices, table[:, :-1])
+        self._add_file_sums(result, unlisted, [source[0] for source in segment.sources], sums)
         result.row_count += round(table[:, -1].sum())
+
+
+def _create_file_totals() -> _FileTotals:
+    return defaultdict(lambda: np.zeros(3))
 
 
 def _add_sums(result: BlockTotals, indices: Any, sums: NDArray[Any]) -> None:

@@ -20,6 +20,7 @@ from fewround.passes.binding.levels import (
     resolve_roles,
 )
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
+from fewround.passes.magnitudes import MINIMUM_SCALE_VALUE_COUNT
 from fewround.passes.zone_rules import check_zone_rules
 from fewround.programs.binding.column_scales import create_column_scale
 from fewround.programs.binding.column_types import bind_plan_types
@@ -28,8 +29,6 @@ from fewround.protocol.exchange import ExchangeRunner, Steps, run_exchange
 from fewround.protocol.results import ColumnScale
 from fewround.protocol.schema import Schema
 from fewround.protocol.specification import ModelSpecification
-
-_MINIMUM_SCALE_SAMPLE_COUNT = 32
 
 
 @dataclass(frozen=True, slots=True)
@@ -142,7 +141,7 @@ def summarize_inputs(
     for query, summary in zip(queries, result.summaries, strict=True):
         expression = resolve_alternatives(query.input.expression, column_names)
         if query.kind == "magnitude":
-            if summary.magnitudes.sample_count >= _MINIMUM_SCALE_SAMPLE_COUNT:
+            if summary.magnitudes.value_count >= MINIMUM_SCALE_VALUE_COUNT:
                 scale = create_column_scale(summary.magnitudes, summary.magnitudes.logarithms)
                 statistics.column_scales[query.input.name] = scale
         elif summary.extremes:

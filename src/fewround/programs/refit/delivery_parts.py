@@ -11,7 +11,13 @@ from msgspec.structs import replace
 from fewround.model.design.rebinding import complete_lookups
 from fewround.model.design.saved import add_operand_ranges, load_model
 from fewround.model.design.selection import ColumnPlan
-from fewround.passes.refit.deliveries import OTHER_BLOCKS, BlockTotals, DeliveryRequest
+from fewround.passes.refit.deliveries import (
+    OTHER_BLOCKS,
+    SMALL_PART_ALLOWANCE,
+    BlockTotals,
+    DeliveryRequest,
+)
+from fewround.passes.refit.outlier_files import select_outliers
 from fewround.passes.refit.rate_changes import FittedModel
 from fewround.passes.segment_hints import list_expressions
 from fewround.programs.refit.delivery_ratio import (
@@ -21,9 +27,9 @@ from fewround.programs.refit.delivery_ratio import (
     widen_ratios,
 )
 from fewround.programs.refit.delivery_units import (
+    compute_delivered_scale,
     find_rescaled_columns,
     has_other_scale,
-    list_delivered_scales,
     select_unit_columns,
 )
 from fewround.protocol.aggregate import FloatArray
@@ -38,8 +44,6 @@ _MAXIMUM_PART_COUNT = 64
 _MAXIMUM_PATH_DEPTH = 8  # counted from either end
 _DEVIATION_COUNT = 5.0  # more than for the whole delivery, since up to 2,080 runs are tested
 _MINIMUM_RUN_SHARE = 1 / 256  # of the expected total; a smaller run is a *small part*
-# A small part, or a single file, differs more from the rest than a large one, as one branch does.
-_SMALL_PART_ALLOWANCE = 3.0
 _MAXIMUM_SMALL_PART_NOISE = 0.2  # relative standard deviation; beyond it, one claim can decide
 _MAXIMUM_PART_RATIO = 10.0  # that of a part without claims would grow with its size
 _USUAL_NIGHT_COUNT = 5
@@ -76,9 +80,12 @@ def plan_parts(
         (*[OTHER_BLOCKS] * has_others, *(block.id for block in listed)),
         variance_model=fit.model,
         variable_indices=tuple(columns),
-        unit_names=tuple(
-            x for x in previous.column_scales if x in read_names and x not in bounded_names
+        unit_scales=tuple(
+            (name, scale.typical)
+            for name, scale in previous.column_scales.items()
+            if name in read_names and name not in bounded_names
         ),
+        dispersion=previous.dispersion,
     )
     return PartsPlan(request, listed, columns)
 
@@ -102,14 +109,19 @@ def score_parts(
     totals = yield from score_delivery(earlier, fit, all_blocks, recent, poisson_totals, sums)
     first = len(request.block_ids) - len(blocks)  # the index of the total of `blocks[0]`
     names, magnitudes = find_rescaled_columns(request.model.design, columns, sums, first, recent)
-    scales = list_delivered_scales(request.unit_names, sums)
-    names += (x for x in scales if has_other_scale(x, scales[x], previous.column_scales[x], recent))
-    files = np.column_stack(
-        [sums.actual, sums.expected, sums.variance, sums.residual_squares, sums.period_expected]
-    )[first:]
+    outliers = yield from _measure_outliers(request, sums)
+    scales = {}
+    for (name, _), item, others in zip(
+        request.unit_scales, sums.scales, outliers.scales, strict=True
+    ):
+        if scale := compute_delivered_scale(item, first, others):
+            scales[name] = scale
+            if has_other_scale(name, scale, item.logarithms, previous.column_scales[name], recent):
+                names.append(name)
+    files = _tabulate_files(sums)[first:]
     runs = np.concatenate([_sum_runs(files[list(order)]) for order in _list_orders(blocks)])
     is_large = runs[:, 1] > _MINIMUM_RUN_SHARE * abs(files[:, 1]).sum()
-    small = np.concatenate([runs[~is_large], files])
+    small = np.concatenate([runs[~is_large], files, _tabulate_files(outliers)])
     is_precise = (
         np.sqrt(fit.dispersion * abs(small[:, 2])) < _MAXIMUM_SMALL_PART_NOISE * small[:, 1]
     )
@@ -124,12 +136,28 @@ def score_parts(
         part_ratio=min(part_ratio, _MAXIMUM_PART_RATIO),
         usual_part_ratio=statistics.median_low([1.0, *(x.part_ratio for x in nights)]),
         small_part_ratio=min(
-            max(small_part_ratio / _SMALL_PART_ALLOWANCE, 1.0), _MAXIMUM_PART_RATIO
+            max(small_part_ratio / SMALL_PART_ALLOWANCE, 1.0), _MAXIMUM_PART_RATIO
         ),
         usual_small_part_ratio=statistics.median_low([1.0, *(x.small_part_ratio for x in nights)]),
         rescaled_columns=sorted(set(names)),
         file_magnitudes=magnitudes,
         column_scales=scales,
+    )
+
+
+def _measure_outliers(request: DeliveryRequest, sums: BlockTotals) -> Steps[BlockTotals]:
+    """Return the totals of each file that `sums` reports as an outlier, or one total of zero."""
+    reports = sums.outlier_ids, *(item.outlier_ids for item in sums.scales)
+    block_ids = frozenset[str]().union(*map(select_outliers, reports))
+    request = replace(request, block_ids=tuple(sorted(block_ids)), variable_indices=())
+    if not block_ids:
+        return request.create_result()
+    return (yield from run_exchange("new_files", request, block_ids=block_ids))
+
+
+def _tabulate_files(sums: BlockTotals) -> FloatArray:
+    return np.column_stack(
+        [sums.actual, sums.expected, sums.variance, sums.residual_squares, sums.period_expected]
     )
 
 

@@ -3,12 +3,18 @@
 import math
 from collections.abc import Mapping, Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
 from fewround.expressions.nodes import Expression, create_constant, find_innermost_argument
 from fewround.model.design.design import Design, Variable
+from fewround.passes.magnitudes import MINIMUM_SCALE_VALUE_COUNT, Magnitudes
 from fewround.passes.refit.deliveries import BlockTotals
-from fewround.passes.refit.file_scales import MINIMUM_UNIT_ROW_COUNT
+from fewround.passes.refit.file_scales import (
+    MINIMUM_UNIT_ROW_COUNT,
+    SCALE_FACTOR,
+    FileScales,
+)
 from fewround.programs.binding.column_scales import create_column_scale
 from fewround.protocol.aggregate import Range
 from fewround.protocol.results import ColumnScale, DeliveryStatistics
@@ -17,8 +23,7 @@ _COUNTER_VALUES = frozenset(range(4))  # such as the first days of a year
 _CLIPS = ("minimum", "maximum")  # their result has the unit of their argument
 _UNIT_FACTOR = 100.0
 _MAXIMUM_VARIATION = 5.0  # deviation over mean; beyond it, a few rows set the root mean square
-# Of two geometric means. It is below `_UNIT_FACTOR`, since correct nights and files vary too.
-_SCALE_FACTOR = 50.0
+_ROUNDING_TOLERANCE = 1e-4  # relative, of a `ColumnScale`
 
 
 def select_unit_columns(design: Design) -> tuple[Design, dict[int, str]]:
@@ -139,28 +144,50 @@ def _compute_typical_magnitude(variable: Variable) -> float:
     return min(math.hypot(variable.center, variable.scale), largest)
 
 
-def list_delivered_scales(names: Sequence[str], sums: BlockTotals) -> dict[str, ColumnScale]:
-    """Return the scale of each of `DeliveryRequest.unit_names` that has enough new values."""
-    return {
-        name: create_column_scale(item.magnitudes, item.file_logarithms)
-        for name, item in zip(names, sums.scales, strict=True)
-        if item.magnitudes.value_count >= MINIMUM_UNIT_ROW_COUNT
-    }
+def compute_delivered_scale(
+    sums: FileScales, first_file_index: int, outliers: FileScales
+) -> ColumnScale | None:
+    """Return None if the column has too few new values. `outliers` has further single files.
+
+    Each extreme is a mean that files with `MINIMUM_UNIT_ROW_COUNT` values in all have reached.
+    """
+    magnitudes = Magnitudes(float(sums.value_counts.sum()), float(sums.logarithm_totals.sum()))
+    if magnitudes.value_count < MINIMUM_UNIT_ROW_COUNT:
+        return None
+    totals = np.append(sums.logarithm_totals[first_file_index:], outliers.logarithm_totals)
+    counts = np.append(sums.value_counts[first_file_index:], outliers.value_counts)
+    is_counted = counts >= MINIMUM_SCALE_VALUE_COUNT
+    means, counts = totals[is_counted] / counts[is_counted], counts[is_counted]
+    extremes = Range(sums.part_logarithms.minimum, sums.part_logarithms.maximum)
+    if counts.sum() >= MINIMUM_UNIT_ROW_COUNT:
+        orders = np.argsort(means), np.argsort(-means)
+        extremes.extend(
+            *(means[x[np.argmax(counts[x].cumsum() >= MINIMUM_UNIT_ROW_COUNT)]] for x in orders)
+        )
+    return create_column_scale(magnitudes, extremes)
 
 
 def has_other_scale(
-    name: str, delivered: ColumnScale, fitted: ColumnScale, recent: Sequence[DeliveryStatistics]
+    name: str,
+    delivered: ColumnScale,
+    logarithms: Range,
+    fitted: ColumnScale,
+    recent: Sequence[DeliveryStatistics],
 ) -> bool:
     """Compare all new rows with those of each recent night, and each file with their files.
 
     Files may be sorted by the column, so before any night a file is compared with single values.
+    `logarithms` are those of the new values.
     """
+    # A counter may have a step below 1, as days / 365 has. It then has no value below that step.
+    is_in_steps = logarithms.minimum >= math.log(fitted.smallest) - _ROUNDING_TOLERANCE
+    steps = (1.0, fitted.smallest) if is_in_steps and fitted.smallest < 1 else (1.0,)
     nights = [night.column_scales[name] for night in recent if name in night.column_scales]
 
     def is_unusual(magnitude: float, usual: Sequence[float]) -> bool:
-        is_counter = min(1.0, fitted.smallest) <= magnitude <= max(_COUNTER_VALUES)
-        is_small = not is_counter and magnitude * _SCALE_FACTOR <= min(fitted.typical, *usual)
-        return is_small or magnitude >= _SCALE_FACTOR * max(fitted.typical, *usual)
+        is_counter = any(step <= magnitude <= step * max(_COUNTER_VALUES) for step in steps)
+        is_small = not is_counter and magnitude * SCALE_FACTOR <= min(fitted.typical, *usual)
+        return is_small or magnitude >= SCALE_FACTOR * max(fitted.typical, *usual)
 
     file_means = [x for item in nights or [fitted] for x in (item.smallest, item.largest)]
     return is_unusual(delivered.typical, [x.typical for x in (fitted, *nights)]) or any(
