@@ -8,5 +8,5 @@
 - **Rejected:** Omitting the blocks that are views of committed files: a compaction in the same night dilutes the day just as much.
   A share of `part_ratio`: if each night's newest day has hardly any reported claim, that would become usual, and hide a bad month.
 - **Cost:** If every night has such a day, with under 22% of its claims, two nights need an acceptance.
-- **Still open:** With over 512 new files, one bad file has a total of its own only by chance. A bad day of many files is found.
+- **Later:** With over 512 new files, one bad file had a total of its own only by chance. That is [fixed](unlisted-files.md).
 - **Test:** `test_small_day_without_claims_among_rewritten_files`.
