@@ -24,13 +24,14 @@ have dropped January by mistake, and added March, so they must stay.
 |---|---|
 | Apply the delivery to the producer's view | It drops January again, which undoes the revert silently |
 | Remove the restored files of each directory whose bad files leave | It passes the tester's case, but drops January if both months share a directory |
-| Refuse whenever a restored file stays, as 0.6.0 did for ids | With globs, it refuses a correct night that restates one of two reverted months |
-| Use what the producer stated, and otherwise ask (chosen) | See below |
+| Pair each restored file with a bad one by path or directory, ask only about those, and save the answer for the revert | It was built first. A tester got six wrong answers from it, with two reverts, two producers and corrections over two nights |
+| Ask whenever a delivery affects a revert and a restored file stays (chosen) | It also asks on a correct night that restates one of two reverted months |
 
-A restored file leaves if the delivery adds its path or its id, or if the glob by which the writer selected its ids matches it. The writer now
-states that glob as `replaced_globs`. Otherwise the commit asks, but only about the restored files whose counterpart is replaced: the bad file at
-the same path, else those in the same directory, else any without a counterpart. `--remove GLOB` replaces them, and `--parent` or a matching
-row count keeps them. The answer to keep them is saved for the whole revert, because the same glob may come every night.
+A delivery affects a revert if it removes or overwrites a bad file, adds a file to a restored one's directory, or has selected its ids by a glob that matches a restored one.
+`--remove GLOB` replaces restored files, and `--parent` or a matching row count keeps them. That answer is saved for the affected blocks, because the same glob may come every night.
+
+One case needs no person, because the plain correction by id must commit. If a delivery without parts removes every bad file of a revert, its
+`replaced_globs` and its overwritten paths also remove the restored files.
 
 ## Equal rows in a first commit
 
@@ -66,6 +67,8 @@ Each figure is the median of six nights. The releases took turns three times, on
 | 400,000 | 90, 79, 87 | 101, 90, 85 |
 | 40,000, after a revert of 2,000 files | 86, 68, 85 | 78, 88, 88 |
 | 400,000, after that revert | 84, 83, 87 | 121, 104, 92 |
+
+These figures precede the rule that asks about every restored file, which was not timed.
 
 The first version compared every block of each earlier revert with the latest snapshot, and took 129 to 163 ms after the revert. It would have
 done so every night for good. A revert is now examined only if the delivery names one of its ids, paths or directories.

@@ -124,6 +124,7 @@ class Scenario:
         name, *part = label.split("/")
         fields = dict(word.partition("=")[::2] for word in words if word[0] not in "+-")
         added, removed = ([parse_file(w[1:]) for w in words if w[0] == sign] for sign in "+-")
+        copies = map(parse_file, fields.get("copies", "").split())
         self.deliveries[label] = Delivery(
             dataset=fields.get("dataset", "claims"),
             name=fields.get("name", name) or None,
@@ -134,6 +135,7 @@ class Scenario:
             lacks_end_line="unended" in fields,
             additions=tuple(Addition(file.block_id, file.path) for file in added),
             removals=tuple(file.block_id for file in removed),
+            removed_copies=tuple(Addition(file.block_id, file.path) for file in copies),
             remove_globs=tuple(fields.get("glob", "").split()),
             optional_globs=tuple(fields.get("optional", "").split()),
             replaced_globs=tuple(fields.get("replaced", "").split()),

@@ -180,7 +180,7 @@ def test_producer_that_ignores_a_revert_gets_the_right_rows_or_a_remedy(create_c
             contested = consumer.outcome.obstacles[0].paths
             assert contested and set(contested) <= {x.path for x in bad.before - bad.after}, seed
             replaced = tuple(path for path in contested if path.startswith(months))
-            options = {"remove": replaced} if source == "ids" else {}
+            options = {"remove": replaced} if replaced else {}
             result = consumer.commit_nights(night, parent=parent, **options)
         assert result == expected, (seed, consumer.outcome.obstacles)
 

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 from pathlib import Path
 
 import pandas as pd
@@ -11,6 +12,7 @@ import pytest
 
 from fewround import DeliveryWriter, RefusalError
 from fewround.blocks.scanning.scanner import scan_directory
+from fewround.protocol.deliveries import Addition
 from fewround.protocol.delivery_files import decode_delivery
 
 TABLE = pa.table({"claims": [0, 1, 2]})
@@ -277,6 +279,40 @@ def test_directory_has_the_latest_night_in_any_order(directory, order, is_concur
         writer.close()
     assert list(list_blocks(directory)) == [paths[max(order)]]
     assert len(list(directory.glob("_retained/*/month=1/*"))) == len(order)
+
+
+UNORDERED_NAMES = pytest.mark.xfail(strict=True, reason="nothing shows which night is later")
+
+
+@pytest.mark.parametrize("names", ["1234", pytest.param("badc", marks=UNORDERED_NAMES)])
+def test_retry_waits_for_the_failed_night_between_it_and_a_finished_one(directory, names):
+    def write_night(index):
+        options = {"previous": names[index - 1] if index else None}
+        with DeliveryWriter(directory, "claims", names[index], **options) as writer:
+            writer.remove_files("month=1/*")
+            return writer.write_table(TABLE, "month=1")
+
+    write_night(0)
+    path = write_night(3)
+    with pytest.raises(ValueError, match="the latest first"):
+        write_night(1)
+    for index in (2, 1):
+        write_night(index)
+    assert list(list_blocks(directory)) == [path]
+
+
+def test_nights_of_another_program_between_writers_are_no_obstacle(directory):
+    for night in (8, 10, 12):
+        writer, path = open_night(directory, night)
+        writer.close()
+    assert list(list_blocks(directory)) == [path]
+
+
+def test_removal_by_id_beside_a_backup_states_the_removed_path(directory):
+    (block_id,) = list_blocks(directory).values()
+    shutil.copytree(directory / "month=1", directory / "backup/month=1")
+    delivery = restate_month(directory)
+    assert delivery.removed_copies == (Addition(block_id, "month=1/old.parquet"),)
 
 
 def test_retry_after_a_later_removal_by_id_is_refused(directory):

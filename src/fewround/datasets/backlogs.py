@@ -24,7 +24,7 @@ _OPTIONAL_FIELDS = frozenset(
 )
 _SHARED_PART_FIELDS = ("previous", "parent", "is_full_list", "part_count")
 _MERGED_PART_FIELDS = (
-    *("removals", "remove_globs", "optional_globs", "replaced_globs"),
+    *("removals", "removed_copies", "remove_globs", "optional_globs", "replaced_globs"),
     *("allow_repeats", "reinstate"),
 )
 
@@ -69,6 +69,7 @@ def compute_delivery_digest(delivery: Delivery) -> str:
     entries = chain(
         (f"{addition.block_id}/{addition.path}" for addition in delivery.additions),
         delivery.removals,
+        (f"-{copy.block_id}/{copy.path}" for copy in delivery.removed_copies),
         (f"/{glob}" for glob in set(delivery.remove_globs)),
     )
     total = sum(xxhash.xxh3_128_intdigest(entry.encode()) for entry in entries)
@@ -193,6 +194,5 @@ def _merge_parts(parts: list[Delivery]) -> Delivery:
         additions=tuple(chain.from_iterable(part.additions for part in parts)),
         lacks_end_line=any(part.lacks_end_line for part in parts),
         part_index=0,
-        part_count=1,
         **{field: merge_field(field) for field in _MERGED_PART_FIELDS},
     )

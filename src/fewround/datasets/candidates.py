@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from fewround.block_ids import pack_ids
-from fewround.datasets.delivery_changes import apply_delivery
+from fewround.datasets.delivery_changes import apply_delivery, check_uncounted_globs
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.obstacles import Example, describe_path, report_examples
 from fewround.datasets.path_index import PathIndex
@@ -72,7 +72,7 @@ def create_candidate(
         return HeldBlock(block_id, path, block.row_count, block.holders, locations, table)
 
     blocks, obstacles, added_ids = latest, list[Obstacle](), list[bytes]()
-    earlier: list[tuple[Delivery, int | None, list[str]]] = []  # with its rows and its added keys
+    earlier: list[tuple[DeliveryResult, list[str]]] = []  # with its added keys
     for delivery in deliveries:
         parent, applied = (
             blocks,
@@ -83,8 +83,11 @@ def create_candidate(
             differences = blocks.entries.compare_entries(parent.entries)
             added_keys = [key for key, old, _ in differences if not old]
             added_ids.append(pack_ids(added_keys).tobytes())
-            is_known = not any(block_id in blocks for block_id in missing_ids)
-            earlier.append((delivery, blocks.row_count if is_known else None, added_keys))
+            result = DeliveryResult(delivery, blocks.row_count)
+            if any(block_id in blocks for block_id in missing_ids):
+                glob_obstacles = check_uncounted_globs(parent, delivery)
+                result = DeliveryResult(delivery, None, glob_obstacles=glob_obstacles)
+            earlier.append((result, added_keys))
     missing = [blocks[block_id] for block_id in missing_ids if block_id in blocks]
     if missing:
         blocks = blocks.apply_changes((block.id, None) for block in missing)
@@ -101,8 +104,8 @@ def create_candidate(
         changes = DiskChanges(replicas, blocks, committed_ids, changes)
     paths = PathIndex(blocks, paths)
     results = [
-        DeliveryResult(delivery, row_count, not all(blocks.entries.mark_keys(added_keys)))
-        for delivery, row_count, added_keys in earlier
+        result._replace(is_corrected=not all(blocks.entries.mark_keys(added_keys)))
+        for result, added_keys in earlier
     ]
     results += (DeliveryResult(delivery, blocks.row_count) for delivery in deliveries[-1:])
     obstacles = (

@@ -142,6 +142,12 @@ def check_globs(delivery: Delivery, matched_paths: Iterable[str]) -> list[Obstac
     )
 
 
+def check_uncounted_globs(parent: PackedBlocks[HeldBlock], delivery: Delivery) -> list[Obstacle]:
+    """Return `check_globs` for a delivery whose `row_count` cannot be compared."""
+    matches = parent.entries.select_items(list_path_matches(parent, delivery.remove_globs))
+    return check_globs(replace(delivery, row_count=None), (block.path for _, block in matches))
+
+
 def _omit_unchanged_entries(
     parent: PackedBlocks[HeldBlock], removed: Collection[str], additions: tuple[Addition, ...]
 ) -> tuple[tuple[Addition, ...], list[str]]:
@@ -210,6 +216,12 @@ def _find_removed_keys(
             del empty_keys[block_id][-1:]
         else:
             unknown_ids.append(block_id)
+    for copy in delivery.removed_copies:
+        if (block := parent.get(copy.block_id)) and block.path == copy.path:
+            keys[copy.block_id] = None
+    if unknown_ids and delivery.part_count > 1:  # a part may have seen another part's new file
+        added_ids = {addition.block_id for addition in delivery.additions}
+        unknown_ids = [block_id for block_id in unknown_ids if block_id not in added_ids]
     return keys, unknown_ids
 
 

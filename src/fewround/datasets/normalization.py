@@ -34,9 +34,10 @@ def normalize_delivery(delivery: Delivery) -> Delivery:
     fields = _normalize_globs(delivery, _DELIVERY_GLOBS)
     try:
         check_header(delivery)
-        if any(parse_path(item.path) != item.path for item in delivery.additions):
-            additions = (Addition(x.block_id, parse_path(x.path)) for x in delivery.additions)
-            fields["additions"] = tuple(additions)
+        for name in ("additions", "removed_copies"):
+            entries = getattr(delivery, name)
+            if any(parse_path(item.path) != item.path for item in entries):
+                fields[name] = tuple(Addition(x.block_id, parse_path(x.path)) for x in entries)
     except ValueError as error:
         raise BacklogError("invalid_change", f"In delivery {delivery.name!r}, {error}.") from None
     return replace(delivery, **fields)

@@ -3,14 +3,14 @@
 Such a producer still has the blocks that the revert has dropped, and lacks those that it restored.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from dataclasses import dataclass
 from posixpath import dirname
 from typing import Any
 
 from msgspec.structs import replace
 
-from fewround.datasets.globs import list_unmatched_globs, match_globs
+from fewround.datasets.globs import list_committed_names, list_unmatched_globs, match_globs
 from fewround.datasets.obstacles import describe_path, report_examples
 from fewround.properties import cached_property
 from fewround.protocol.block_table import Block, PackedBlocks, get_identity
@@ -33,12 +33,17 @@ class RevertedBlocks:
         return (
             delivery.is_full_list
             or not names.isdisjoint(delivery.removals)
+            or any(copy.block_id in names for copy in delivery.removed_copies)
             or any(
                 item.block_id in names or item.path in names or dirname(item.path) in names
                 for item in delivery.additions
             )
             or len(list_unmatched_globs(globs, paths)) < len(globs)
         )
+
+    @cached_property
+    def dropped_ids(self) -> set[str]:
+        return {block.id for block in self.dropped}
 
     @cached_property
     def _index(self) -> tuple[set[str], list[str]]:
@@ -54,13 +59,31 @@ class RevertedBlocks:
         return RevertedBlocks(self.name, dropped, [x for x in restored if x.row_count])
 
 
+def select_reverts(
+    reverts: Sequence[RevertedBlocks], deliveries: Sequence[Delivery], latest: PackedBlocks[Any]
+) -> list[RevertedBlocks]:
+    """Return the effective changes of those of `reverts` that `deliveries` affect.
+
+    `reverts` are in order. One that drops what an earlier one has restored is merged with that one.
+    """
+    selected = list[RevertedBlocks]()
+    for revert in reverts:
+        earlier = [x for x in selected if any(b.id in revert.dropped_ids for b in x.restored)]
+        if earlier or any(map(revert.is_affected_by, deliveries)):
+            selected = [item for item in selected if item not in earlier]
+            dropped = {(b.id, b.path): b for x in (*earlier, revert) for b in x.dropped}
+            restored = {(b.id, b.path): b for x in (*earlier, revert) for b in x.restored}
+            selected.append(RevertedBlocks(revert.name, [*dropped.values()], [*restored.values()]))
+    return [revert.select_effective(latest) for revert in selected]
+
+
 def adapt_deliveries(
     deliveries: Sequence[Delivery], reverts: Sequence[RevertedBlocks]
 ) -> list[Delivery]:
     """Return `deliveries` as changes to the snapshot in which `reverts` are effective.
 
-    A removal that a revert has made is omitted. A restored block is removed if a delivery adds
-    its path or its id, or has selected blocks of the same revert by a glob that matches it too.
+    A removal that a revert has made is omitted. A restored block is removed if a delivery adds or
+    removes its id, or if it is one of `_iterate_replaced_ids`.
     """
     dropped = [block for revert in reverts for block in revert.dropped]
     restored = {block.id: block for revert in reverts for block in revert.restored}
@@ -73,23 +96,13 @@ def adapt_deliveries(
             continue
         removed_ids, globs = set(delivery.removals), delivery.remove_globs
         added_ids = {addition.block_id for addition in delivery.additions}
-        added_paths = {addition.path for addition in delivery.additions}
-        removed = [x for x in dropped if x.id in removed_ids or match_globs(globs, [x.path])]
-        rewritten_paths = added_paths.intersection(block.path for block in removed)
+        removed = _select_removed(delivery, dropped)
         absent_ids = {block.id for block in removed} - restored.keys()
-        renamed_ids = {block.id for block in removed} - absent_ids
-        own = (item for item in reverts if not removed_ids.isdisjoint(x.id for x in item.dropped))
-        own_ids = {block.id for item in own for block in item.restored}
-        replaced_ids = [
-            key
-            for key, block in restored.items()
-            if key in added_ids
-            or key in renamed_ids
-            or block.path in rewritten_paths
-            or (key in own_ids and match_globs(delivery.replaced_globs, [block.path]))
-        ]
+        named_ids = added_ids.union(
+            (block.id for block in removed), _iterate_replaced_ids(delivery, reverts)
+        )
         removals = [key for key in delivery.removals if key not in absent_ids]
-        removals += (key for key in replaced_ids if key not in removed_ids)
+        removals += (key for key in restored if key in named_ids and key not in removed_ids)
         matched = set(globs).difference(list_unmatched_globs(globs, (x.path for x in removed)))
         optional_globs = (*delivery.optional_globs, *matched)
         adapted.append(replace(delivery, removals=tuple(removals), optional_globs=optional_globs))
@@ -103,63 +116,102 @@ def adapt_deliveries(
     return adapted
 
 
-def check_revert(
+def check_dropped_blocks(
     deliveries: Sequence[Delivery], revert: RevertedBlocks, blocks: PackedBlocks[Any]
 ) -> list[Obstacle]:
-    """Return an obstacle if `deliveries`, which give `blocks`, may contradict `revert`."""
-    if full_lists := [delivery for delivery in deliveries if delivery.is_full_list]:
-        reinstated = full_lists[-1].reinstate
-        undone = [x for x in revert.dropped if x.row_count and _has_block(blocks, x)]
-        undone += (x for x in revert.restored if not (revert.dropped or x.id in blocks))
-        return report_examples(
-            "out_of_order",
-            f"The full list would undo the changes of {revert.name!r} to",
-            (describe_path(x.path) for x in undone if not match_globs(reinstated, [x.path])),
-            "Have the producer correct these files.",
-        )
-    added_ids = {addition.block_id for delivery in deliveries for addition in delivery.additions}
-    kept = [x for x in revert.restored if x.id not in added_ids and _has_block(blocks, x)]
+    """Return an obstacle if `deliveries`, which give `blocks`, add what `revert` has dropped."""
+    has_full_list = any(delivery.is_full_list for delivery in deliveries)
+    if not (has_full_list or any(delivery.additions for delivery in deliveries)):
+        return []  # a scan has its own rules for removed blocks
+    globs = tuple(glob for delivery in deliveries for glob in delivery.reinstate)
+    renamed_ids = {block.id for block in revert.restored}
+    added = (
+        blocks[x.id]
+        for x in revert.dropped
+        if x.row_count and (_has_block(blocks, x) if x.id in renamed_ids else x.id in blocks)
+    )
     return report_examples(
+        "out_of_order",
+        f"The {'full list' if has_full_list else 'delivery'} would undo the changes of "
+        f"{revert.name!r} to",
+        (describe_path(x.path) for x in added if not match_globs(globs, list_committed_names(x))),
+        "Have the producer correct these files.",
+    )
+
+
+def check_omitted_blocks(
+    full_list: Delivery, revert: RevertedBlocks, blocks: PackedBlocks[Any]
+) -> list[Obstacle]:
+    """Return an obstacle if `full_list` repeats a reverted delivery that only removed blocks."""
+    omitted = (x for x in revert.restored if not (revert.dropped or x.id in blocks))
+    return report_examples(
+        "out_of_order",
+        f"The full list would undo the changes of {revert.name!r} to",
+        (describe_path(x.path) for x in omitted if not match_globs(full_list.reinstate, [x.path])),
+        "Have the producer correct these files.",
+    )
+
+
+def check_kept_blocks(
+    deliveries: Sequence[Delivery],
+    revert: RevertedBlocks,
+    blocks: PackedBlocks[Any],
+    settled_ids: Container[str],
+) -> tuple[list[Obstacle], set[str]]:
+    """Return an obstacle if `deliveries` affect a block of `revert`, and a restored block stays.
+
+    Also return the ids of those affected blocks, which an answer adds to `settled_ids`.
+    """
+    additions = [addition for delivery in deliveries for addition in delivery.additions]
+    added_ids, added_paths = {x.block_id for x in additions}, {x.path for x in additions}
+    kept = [x for x in revert.restored if x.id not in added_ids and _has_block(blocks, x)]
+    if not kept:
+        return [], set()
+    globs = tuple(glob for delivery in deliveries for glob in delivery.replaced_globs)
+    directories = set(map(dirname, added_paths)) - {""}
+    affected = [
+        *(x for delivery in deliveries for x in _select_removed(delivery, revert.dropped)),
+        *(x for x in revert.dropped if x.path in added_paths),
+        *(x for x in kept if dirname(x.path) in directories or match_globs(globs, [x.path])),
+    ]
+    affected_ids = {block.id for block in affected if block.id not in settled_ids}
+    held = [blocks[block.id] for block in kept if affected_ids]
+    remedy = "Pass --remove GLOB for those that it replaces, and only for those."
+    if any(block.locations for block in held):  # a glob would match that path on every worker
+        remedy = 'Add a line {"remove": ID} to its file for each one that it replaces.'
+    obstacles = report_examples(
         "invalid_change",
         f"The delivery does not state whether it replaces these files, which {revert.name!r} has "
         "restored",
-        (describe_path(block.path) for block in _iterate_contested(deliveries, revert, kept)),
-        "If it does, commit it with --remove GLOB for them.",
+        (([x.path], (), f"{x.locations[0]} ({x.id})" if x.locations else x.path) for x in held),
+        remedy,
     )
+    return obstacles, affected_ids
 
 
-def _iterate_contested(
-    deliveries: Sequence[Delivery], revert: RevertedBlocks, kept: Sequence[Block]
-) -> Iterator[Block]:
-    """Yield each of `kept` whose replacement in the reverted delivery is replaced again.
+def _iterate_replaced_ids(delivery: Delivery, reverts: Sequence[RevertedBlocks]) -> Iterator[str]:
+    """Yield the restored blocks that `delivery` selects by `replaced_globs` or overwrites.
 
-    That is the file at its path, else the files in its directory, and else any unpaired file.
-    If the reverted delivery has emptied its directory, a new file there may replace it too.
+    A path may be that of another producer's file. So only a delivery without parts selects any,
+    and only those of a revert all of whose dropped blocks it removes.
     """
-    if not kept:
-        return
-    removed_ids = {key for delivery in deliveries for key in delivery.removals}
-    globs = tuple(glob for delivery in deliveries for glob in delivery.remove_globs)
-    added_paths = {addition.path for delivery in deliveries for addition in delivery.additions}
-    paths = {block.path for block in revert.dropped}
-    replaced_paths = (paths & added_paths).union(
-        x.path for x in revert.dropped if x.id in removed_ids or match_globs(globs, [x.path])
-    )
-    restored_paths = {block.path for block in revert.restored}
-    directories = set(map(dirname, paths - restored_paths))
-    replaced_directories = set(map(dirname, replaced_paths - restored_paths))
-    unpaired = replaced_directories.difference(map(dirname, restored_paths - paths))
-    selecting_globs = tuple(glob for delivery in deliveries for glob in delivery.replaced_globs)
-    refilled = set(map(dirname, added_paths)) - {""}
-    for block in kept:
-        if block.path in paths:
-            is_contested = block.path in replaced_paths
-        elif dirname(block.path) in directories:
-            is_contested = dirname(block.path) in replaced_directories
-        else:
-            is_contested = bool(unpaired) or dirname(block.path) in refilled
-        if is_contested or match_globs(selecting_globs, [block.path]):
-            yield block
+    added_paths = {addition.path for addition in delivery.additions}
+    for revert in reverts if delivery.part_count == 1 else ():
+        if revert.dropped and len(_select_removed(delivery, revert.dropped)) == len(revert.dropped):
+            paths = added_paths.intersection(block.path for block in revert.dropped)
+            for block in revert.restored:
+                if block.path in paths or match_globs(delivery.replaced_globs, [block.path]):
+                    yield block.id
+
+
+def _select_removed(delivery: Delivery, blocks: Sequence[Block]) -> list[Block]:
+    removed_ids, globs = set(delivery.removals), delivery.remove_globs
+    copies = {(copy.block_id, copy.path) for copy in delivery.removed_copies}
+    return [
+        x
+        for x in blocks
+        if x.id in removed_ids or (x.id, x.path) in copies or match_globs(globs, [x.path])
+    ]
 
 
 def _has_block(blocks: PackedBlocks[Any], block: Block) -> bool:

@@ -13,6 +13,7 @@ class DeliveryResult(NamedTuple):
         int | None
     )  # None if one of its blocks is on no worker, since a later one replaces it
     is_corrected: bool = False  # a later delivery of the backlog removes a block that it adds
+    glob_obstacles: Sequence[Obstacle] = ()  # those that only a compared row count excuses
 
 
 def check_row_counts(
@@ -20,18 +21,22 @@ def check_row_counts(
 ) -> list[Obstacle]:
     """Return an obstacle for the first delivery that would be refused alone for its row count.
 
-    A later delivery makes up for that only as a full list, or as a correction with a count.
+    A later delivery makes up for that only as a full list, as a correction with a count, or by
+    stating the same count and reaching it.
     """
     *earlier, last = results
     messages = list(_iterate_mismatches(last, "The snapshot", expected_count))
-    is_counted = (expected_count, last.delivery.row_count) != (None, None)
+    later_counts = {last.delivery.row_count} - {None}  # those that are compared
     for result in () if last.delivery.is_full_list else reversed(earlier):
-        delivery = result.delivery
-        if not (is_counted and result.is_corrected):
+        delivery, is_counted = result.delivery, bool(later_counts) or expected_count is not None
+        if result.glob_obstacles and not is_counted:
+            return list(result.glob_obstacles)
+        if not ((is_counted and result.is_corrected) or delivery.row_count in later_counts):
             messages[:0] = _iterate_mismatches(result, f"After {delivery.name!r}, the snapshot")
         if delivery.is_full_list:
             break
-        is_counted |= delivery.row_count is not None
+        if None not in (delivery.row_count, result.row_count):
+            later_counts.add(delivery.row_count)
     return [Obstacle("unexpected_row_count", message) for message in messages[:1]]
 
 

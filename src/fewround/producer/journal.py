@@ -18,6 +18,7 @@ from fewround.producer.listing import is_hidden, raise_problems
 from fewround.producer.renames import check_renames, find_directory_link
 from fewround.protocol.deliveries import RETAINED_DIRECTORY, Delivery
 from fewround.protocol.delivery_files import encode_delivery
+from fewround.protocol.night_names import has_same_form, split_night_name
 
 JOURNAL_DIRECTORY = "_deliveries"
 _PENDING_NAME = "pending.json"
@@ -74,15 +75,48 @@ class Journal:
 
     def list_later_plans(self) -> list[Plan]:
         """Return the plans of the finished deliveries that follow this one through `previous`."""
-        successors: defaultdict[str | None, list[tuple[str, Path]]] = defaultdict(list)
+        successors: defaultdict[str | None, list[str]] = defaultdict(list)
+        for name, previous in self._read_predecessors().items():
+            successors[previous].append(name)
+        later = successors.pop(self._name, [])
+        for name in later:
+            later += successors.pop(name, [])
+        return self._load_delivery_plans(later)
+
+    def list_detached_plans(self, previous: str | None) -> list[Plan]:
+        """Return the plans that may follow this delivery, through one that is not finished.
+
+        Their names sort later, and their chain of `previous` ends at a name without a journal.
+        """
+        predecessors = self._read_predecessors()
+
+        def list_chain(name: str | None) -> list[str | None]:
+            names, remaining = [name], dict(predecessors)
+            while (name := names[-1]) and name in remaining:
+                names.append(remaining.pop(name))
+            return names
+
+        linked = {None, self._name, *list_chain(previous)}
+        return self._load_delivery_plans(
+            name
+            for name in predecessors.keys() - linked
+            if has_same_form(name, self._name)
+            and split_night_name(name) > split_night_name(self._name)
+            and linked.isdisjoint(list_chain(name))
+        )
+
+    def _read_predecessors(self) -> dict[str, str | None]:
+        """Return the `previous` of each other finished delivery, by its name."""
+        predecessors = {}
         for path in self.list_delivery_paths():
             with suppress(FileNotFoundError), path.open("rb") as file:
                 header = msgspec.json.decode(file.readline())
-                successors[header.get("previous")].append((header["name"], path.parents[1]))
-        later = successors.pop(self._name, [])
-        for name, _ in later:
-            later += successors.pop(name, [])
-        return _load_plans(part for _, directory in later for part in directory.glob("*/"))
+                predecessors[header["name"]] = header.get("previous")
+        return predecessors
+
+    def _load_delivery_plans(self, names: Iterable[str]) -> list[Plan]:
+        directories = (join_path(self._root / JOURNAL_DIRECTORY, name) for name in names)
+        return _load_plans(part for directory in directories for part in directory.glob("*/"))
 
     def list_added_paths(self) -> set[str]:
         """Return the paths that any delivery of this directory has added."""

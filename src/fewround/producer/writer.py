@@ -17,6 +17,7 @@ from fewround.client.submissions import list_strings
 from fewround.datasets.globs import get_literal_prefix, match_globs, normalize_name
 from fewround.datasets.scan_checks import TEMPORARY_PATH
 from fewround.producer.journal import (
+    JOURNAL_DIRECTORY,
     Journal,
     Plan,
     acquire_lock,
@@ -35,7 +36,7 @@ from fewround.producer.listing import (
     resolve_path,
 )
 from fewround.producer.renames import list_removed_links
-from fewround.protocol.deliveries import Delivery
+from fewround.protocol.deliveries import Addition, Delivery
 from fewround.protocol.delivery_files import create_header
 
 FILE_ID_KEY = "fewround.file_id"
@@ -264,6 +265,7 @@ class DeliveryWriter:
         if self._listing and self._listing.delivery_paths != journal.list_delivery_paths():
             self._listing = None  # another delivery has changed the directory since
         later_plans = journal.list_later_plans()
+        self._check_detached_plans(globs)
         matched = set(self._select_removed_paths(globs))
         for other in journal.list_other_plans():
             matched.difference_update(other.removed_files)
@@ -296,6 +298,21 @@ class DeliveryWriter:
             list_removed_links(directory, removed_files, new_paths),
             tuple(sorted(superseded)),
         )
+
+    def _check_detached_plans(self, globs: tuple[str, ...]) -> None:
+        """Raise `ValueError` if a delivery that may be a later one changes the same files."""
+        globs = ("*",) if self._header.is_full_list else globs
+        for plan in self._journal.list_detached_plans(self._header.previous):
+            delivery = plan.delivery
+            paths = *plan.removed_files, *(addition.path for addition in delivery.additions)
+            other_globs = ("*",) if delivery.is_full_list else (*plan.globs, *delivery.remove_globs)
+            if match_globs(globs, paths) or match_globs(other_globs, self._added_files):
+                raise ValueError(
+                    f"Delivery {delivery.name!r} changes the same files as {self._header.name!r}, "
+                    "and its name sorts later, but the deliveries between them are not finished. "
+                    "Write those first, the latest first. If it is an earlier, committed "
+                    f"delivery, delete {JOURNAL_DIRECTORY}/{delivery.name}."
+                )
 
     def _select_removed_paths(self, globs: tuple[str, ...]) -> list[str]:
         """Return the earlier files that leave. Another program's unfinished ones are refused."""
@@ -330,11 +347,11 @@ class DeliveryWriter:
         delivery = replace(self._header, additions=additions)
         if delivery.is_full_list:
             return delivery
-        # The removal of a copy leaves its block in the snapshot.
+        # Only the coordinator knows which of two equal files is the committed one.
         changed = {*self._added_files, *(file.path for file in removed)}
         kept = set(self._list_directory().paths if removed else ()) - changed
         copied_ids = find_copied_ids(self._directory, removed, kept)
-        copies = [file.path for file in removed if file.block_id in copied_ids]
+        copies = {file.path: file.block_id for file in removed if file.block_id in copied_ids}
         stated = [removal for removal in self._removals if not removal.by_id]
         globs = tuple(dict.fromkeys((*delivery.remove_globs, *(x.glob for x in stated))))
         optional = (x.glob for x in stated if x.missing_ok or match_globs([x.glob], copies))
@@ -347,6 +364,11 @@ class DeliveryWriter:
         return replace(
             delivery,
             removals=tuple(block_ids.values()),
+            removed_copies=tuple(
+                Addition(key, path)
+                for path, key in copies.items()
+                if not match_globs(globs, [path])
+            ),
             remove_globs=globs,
             optional_globs=tuple(dict.fromkeys(optional)),
             replaced_globs=tuple(dict.fromkeys(x.glob for x in self._removals if x.by_id)),

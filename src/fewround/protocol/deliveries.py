@@ -47,10 +47,12 @@ class Delivery(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     is_full_list: bool = False  # `additions` are the whole snapshot
     additions: tuple[Addition, ...] = ()
     removals: tuple[BlockId, ...] = ()
+    # Removed files whose bytes another file has too. Each removes its block only at that path.
+    removed_copies: tuple[Addition, ...] = ()
     remove_globs: tuple[str, ...] = ()  # each removes every block of the parent that it matches
     optional_globs: tuple[str, ...] = ()  # those of `remove_globs` that may match no block
-    # The globs by which `removals` were selected. They also remove the blocks that a revert has
-    # restored, of which a producer does not know.
+    # The globs by which `removals` were selected. They also remove the restored blocks of a revert
+    # if the delivery removes all that it has dropped.
     replaced_globs: tuple[str, ...] = ()
     column_types: dict[str, str] = {}  # each as `parse_definition` takes it
     allow_repeats: tuple[str, ...] = ()  # globs
@@ -90,5 +92,6 @@ class DeliveryRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     night: str | None = None  # that of the run which committed it
     has_stated_name: bool = False  # of a resolver's delivery: `name` is no idempotency key
     restored_ids: bytes = b""  # only with `reverts`: those of its added blocks, 16 bytes each
-    # The reverts for which it has stated what becomes of their changes, so none is asked again.
-    settled_reverts: tuple[str, ...] = ()
+    settled_reverts: tuple[str, ...] = ()  # of a full list, which states all restored blocks
+    # The blocks of reverts that it has affected while keeping restored ones, 16 bytes each.
+    settled_ids: bytes = b""

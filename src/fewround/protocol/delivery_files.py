@@ -19,7 +19,7 @@ FORMAT_VERSION = 1
 MAXIMUM_LINE_LENGTH = 2**20
 MAXIMUM_PATH_LENGTH = 4096
 
-_CHANGE_FIELDS = ("additions", "removals", "remove_globs", "optional_globs")
+_CHANGE_FIELDS = ("additions", "removals", "removed_copies", "remove_globs", "optional_globs")
 _UNWRITTEN_FIELDS = (*_CHANGE_FIELDS, "reverts", "lacks_end_line")
 _HEADER_KEYS = (
     "format",
@@ -43,6 +43,7 @@ class _Change(Struct, omit_defaults=True, forbid_unknown_fields=True, gc=False):
     path: str | None = None
     end: Literal[True] | None = None
     missing_ok: bool | None = None
+    remove_copy: str | None = None
 
 
 _decode_change = msgspec.json.Decoder(_Change).decode
@@ -53,7 +54,7 @@ def encode_delivery(delivery: Delivery, removed_paths: Mapping[str, str] = {}) -
 
     The header announces the last line, so that a reader detects a truncated file.
     """
-    header = msgspec.to_builtins(replace(delivery, additions=(), removals=(), remove_globs=()))
+    header = msgspec.to_builtins(replace(delivery, **dict.fromkeys(_CHANGE_FIELDS, ())))
     header = {key: value for key, value in header.items() if key not in _UNWRITTEN_FIELDS}
     encode = msgspec.json.Encoder().encode
     yield encode({"format": FORMAT_VERSION, **header, "has_end_line": True}) + b"\n"
@@ -62,6 +63,8 @@ def encode_delivery(delivery: Delivery, removed_paths: Mapping[str, str] = {}) -
         yield encode(_Change(remove_glob=glob, missing_ok=glob in optional_globs or None)) + b"\n"
     for block_id in delivery.removals:
         yield encode(_Change(remove=block_id, path=removed_paths.get(block_id))) + b"\n"
+    for copy in delivery.removed_copies:
+        yield encode(_Change(remove_copy=copy.block_id, path=copy.path)) + b"\n"
     for addition in delivery.additions:
         yield encode(_Change(add=addition.block_id, path=addition.path)) + b"\n"
     yield encode(_Change(end=True)) + b"\n"
@@ -75,6 +78,7 @@ def decode_delivery(
     header, needs_end_line, has_ended, line_number = None, False, False, 0
     additions: list[Addition] = []
     removals: list[str] = []
+    copies: list[Addition] = []
     globs: list[str] = []
     optional_globs: list[str] = []
     try:
@@ -88,20 +92,22 @@ def decode_delivery(
                 header, needs_end_line = _parse_header(line)
                 continue
             match astuple(_parse_change(line)):  # class patterns would take twice as long
-                case block_id, None, None, path, None, None if (
+                case block_id, None, None, path, None, None, None if (
                     block_id is not None and path is not None
                 ):
                     additions.append(Addition(_parse_block_id(block_id), parse_path(path)))
-                case None, block_id, None, _, None, None if block_id is not None:
+                case None, block_id, None, _, None, None, None if block_id is not None:
                     removals.append(_parse_block_id(block_id))
-                case None, None, glob, None, None, missing_ok if glob:
+                case None, None, glob, None, None, missing_ok, None if glob:
                     globs.append(glob)
                     optional_globs += [glob] if missing_ok else ()
-                case None, None, None, None, True, None:
+                case None, None, None, path, None, None, block_id if block_id and path:
+                    copies.append(Addition(_parse_block_id(block_id), parse_path(path)))
+                case None, None, None, None, True, None, None:
                     has_ended = True
                 case _:
                     raise ValueError(f"expected one of {_CHANGE_FORMS}")
-            if len(additions) + len(removals) + len(globs) > maximum_change_count:
+            if len(additions) + len(removals) + len(copies) + len(globs) > maximum_change_count:
                 raise ValueError(
                     f"a commit can have at most {MAXIMUM_DELIVERY_CHANGE_COUNT:,} changes"
                 )
@@ -125,6 +131,7 @@ def decode_delivery(
         header,
         additions=tuple(additions),
         removals=tuple(removals),
+        removed_copies=tuple(copies),
         remove_globs=tuple(globs),
         optional_globs=tuple(optional_globs),
         lacks_end_line=not has_ended,

@@ -257,6 +257,14 @@ def test_stated_previous_night_stands_for_its_correction(nights):
     assert nights.describe_dataset()["row_count"] == 3 * ROW_COUNT
 
 
+@pytest.mark.parametrize("option", ["--idempotency-key=7", "--name=1893542400"])
+def test_numeric_key_or_unix_time_is_no_night(nights, option):
+    nights.write_file(2)
+    nights.commit_files(count_rows(2), option)
+    nights.write_file(3)
+    assert nights.run_night(3, count_rows(3), model="a")["row_count"] == 3 * ROW_COUNT
+
+
 UNNAMED_COMMIT = pytest.mark.xfail(strict=True, reason="a commit without a name has no order")
 
 

@@ -4,9 +4,18 @@ import asyncio
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+from msgspec.structs import replace
+
+from fewround.block_ids import ID_TYPE, pack_ids, unpack_ids
 from fewround.datasets.difference import Difference
 from fewround.datasets.obstacles import describe_path, report_examples
-from fewround.datasets.reverted_blocks import RevertedBlocks, check_revert
+from fewround.datasets.reverted_blocks import (
+    RevertedBlocks,
+    check_dropped_blocks,
+    check_kept_blocks,
+    check_omitted_blocks,
+)
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import Obstacle
 from fewround.protocol.deliveries import Addition, Delivery
@@ -16,6 +25,7 @@ from fewround.store.repository import Repository
 class OrderCheck(NamedTuple):
     obstacles: list[Obstacle]
     settled_reverts: tuple[str, ...]  # as in `DeliveryRecord`
+    settled_ids: bytes
 
 
 def describe_options(dataset: str, request: CommitRequest) -> Delivery:
@@ -39,29 +49,42 @@ async def check_order(
     difference: Difference,
 ) -> OrderCheck:
     """`deliveries` are as they were stated. A stated parent shows that no commit is unknown."""
-    request, blocks = difference.request, difference.blocks
     has_parent = any(item.parent for item in deliveries)
     has_full_list = any(item.is_full_list for item in deliveries)
-    counts = {request.expect_rows, deliveries[-1].row_count} - {None}
-    is_counted = counts == {blocks.row_count} and not has_full_list
-    known = {
-        name for item in difference.dataset.deliveries.values() for name in item.settled_reverts
-    }
-    obstacles, settled = list[Obstacle](), list[str]()
-    for revert in (item for item in reverts if item.name not in known):
-        found = await asyncio.to_thread(check_revert, deliveries, revert, blocks)
-        settled += [revert.name] if found or has_full_list else ()
-        obstacles += () if is_counted else found
+    check = await asyncio.to_thread(_check_reverts, deliveries, reverts, difference)
     # A producer may copy the latest id into its header, so only the option confirms kept blocks.
-    if request.stated_parent or (has_parent and has_full_list):
-        return OrderCheck([], tuple(settled))
+    if difference.request.stated_parent or (has_parent and has_full_list):
+        return check._replace(obstacles=[])
+    obstacles = check.obstacles
     if not (obstacles or has_parent):
         obstacles = await _check_later_commits(repository, deliveries, difference)
     remedy = f"To commit it as it is, pass --parent {difference.dataset.latest_snapshot}."
-    return OrderCheck(
-        [Obstacle(item.code, f"{item.message} {remedy}", item.paths) for item in obstacles],
-        tuple(settled),
+    return check._replace(
+        obstacles=[replace(item, message=f"{item.message} {remedy}") for item in obstacles]
     )
+
+
+def _check_reverts(
+    deliveries: Sequence[Delivery], reverts: Sequence[RevertedBlocks], difference: Difference
+) -> OrderCheck:
+    blocks, records = difference.blocks, difference.dataset.deliveries
+    full_lists = [item for item in deliveries if item.is_full_list]
+    counts = {difference.request.expect_rows, deliveries[-1].row_count} - {None}
+    obstacles, settled_reverts, settled_ids = list[Obstacle](), list[str](), set[str]()
+    for revert in reverts:
+        obstacles += check_dropped_blocks(deliveries, revert, blocks)
+        later = [item for item in records.values() if item.sequence > records[revert.name].sequence]
+        if any(revert.name in item.settled_reverts for item in later):
+            continue
+        if full_lists:
+            obstacles += check_omitted_blocks(full_lists[-1], revert, blocks)
+            settled_reverts.append(revert.name)
+            continue
+        known_ids = np.frombuffer(b"".join(item.settled_ids for item in later), ID_TYPE)
+        found, block_ids = check_kept_blocks(deliveries, revert, blocks, set(unpack_ids(known_ids)))
+        obstacles += () if counts == {blocks.row_count} else found
+        settled_ids |= block_ids
+    return OrderCheck(obstacles, tuple(settled_reverts), pack_ids(sorted(settled_ids)).tobytes())
 
 
 async def _check_later_commits(

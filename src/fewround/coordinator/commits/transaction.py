@@ -170,7 +170,12 @@ async def commit_dataset(
         for record, added_ids in zip(statement.records[:-1], candidate.added_ids, strict=False)
     ]
     records += (
-        replace(record, night=request.night, settled_reverts=order.settled_reverts)
+        replace(
+            record,
+            night=request.night,
+            settled_reverts=order.settled_reverts,
+            settled_ids=order.settled_ids,
+        )
         for record in statement.records[-1:]
     )
     members = await asyncio.to_thread(_list_next_members, difference)

@@ -7,7 +7,7 @@ from fewround.coordinator.catalog import resolve_snapshot
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.history.listings import find_parent
 from fewround.datasets.disk_changes import DiskChanges
-from fewround.datasets.reverted_blocks import RevertedBlocks
+from fewround.datasets.reverted_blocks import RevertedBlocks, select_reverts
 from fewround.datasets.schema_rule import compare_column_types
 from fewround.errors import abbreviate_names
 from fewround.lru import LruCache
@@ -100,9 +100,8 @@ async def load_reverts(
             snapshot = await repository.load_snapshot(dataset.name, record.snapshot)
             difference = await asyncio.to_thread(snapshot.compare_blocks, parent)
             cache.put_value(key, revert := RevertedBlocks(record.name, *difference))
-        if await asyncio.to_thread(any, map(revert.is_affected_by, deliveries)):
-            reverts.append(await asyncio.to_thread(revert.select_effective, changes.blocks))
-    return reverts
+        reverts.append(revert)
+    return await asyncio.to_thread(select_reverts, reverts, deliveries, changes.blocks)
 
 
 def find_reverted_columns(

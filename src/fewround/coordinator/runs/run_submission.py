@@ -89,8 +89,9 @@ def check_night(repository: Repository, request: RunRequest) -> CommitOutcome | 
         return create_refusal(repository, dataset.name, "out_of_order", message)
     if request.night is None or (request.commit.stated_parent and not committed):
         return None
-    # A commit by hand counts too, if it is named like a night.
-    names = {name for name in dataset.deliveries if has_same_form(name, request.night)}
+    # A commit by hand counts too, if it is named like a night. An idempotency key is no name.
+    stated = (x.name for x in dataset.deliveries.values() if x.has_stated_name or not x.is_resolved)
+    names = {name for name in stated if has_same_form(name, request.night)}
     targets = [
         replace(item, night=item.delivery) if not item.night and item.delivery in names else item
         for item in _list_targets(repository, dataset.name)
