@@ -34,6 +34,9 @@ A test may change only as far as a changed rule requires. Each entry names the t
 - A file that leaves a holder beside a new file may have been replaced. The scenario of the lost spare copy in `scans.txt` now requires that refusal, and commits once
   the loss is recorded by itself. `simulation/test_deliveries.py` removes the guard of row counts under its new name.
 - A new plain file beside a table needs a count. Three tests of `test_table_shards.py` state it or require the refusal. One of them had asserted the wrong rows.
+- After a revert, a partial correction is asked about every restored file that stays. The scenario of a removal by id in `deliveries.txt` requires that refusal, and the same rows
+  after its remedy. `test_producer_that_ignores_a_revert_gets_the_right_rows_or_a_remedy` passes `--remove` for any source, and expects the same rows.
+- A successor that states the same count and reaches it excuses a wrong count. That case in `deliveries.txt` now passes, and two cases with another or an unreached count are refused.
 
 ## Runs and holds
 
