@@ -17,6 +17,7 @@ The [bugs](bugs/nights) had three causes:
 |---|---|---|
 | Where a hold is saved | In its result; a key for each hold; one record for the dataset | One record. An atomic run of 90 held models would need 180 keys, and etcd allows 128. The record is rewritten only if it changes, and an ended hold stays in it, since a backfill would otherwise open it again |
 | Held files come back after a revert | Check only the unpublished deliveries, as 0.6.0 did; follow every later commit | Follow them all. The first missed a restore that no run had judged before the model's deletion. Each snapshot now records whether it restores a block, so an undone hold skips the others without reading them |
+| What an acceptance releases | The whole delivery; the blocks of the accepted snapshot | The blocks. The first let an accepted correction release the faulty file that it had replaced. A hold saves the sequence of each later snapshot that was accepted, and stays open for its other blocks, so a new leader follows it as it does a reverted one |
 | A hold that 0.6.0 ended by a correction | Take a later published result as the evidence; keep the old rule for the old commits | The latter, in three lines. The former reopens a hold whose correction was committed but not yet run. The rule applies only to a hold and a commit of 0.6.0 |
 | A result must name a hold that its own run opens | Keep all results in memory until all are judged; amend the saved document; fit again | Fit again. The first needs memory for 200 results. The second gives one job two documents. The refit costs time only on a held night |
 | A night behind a delayed run | Wait for it; start, and check at the write | Start, so that the timeouts of 32 runs do not add up. The verdict waits, unless the earlier run lacks only rows that this snapshot does not have |
@@ -30,15 +31,21 @@ but a backlog has no snapshot for it, and its files may be gone. The result alre
 effect on the mean rate. The root mean square has no such parts, so its *spread*, the part that is not common to all rows, is compared with that of the earlier hold.
 
 A delivery is held if it breaks the ratio, a bound or the mean rate by itself. The others are all held if there is no such delivery and no earlier hold among them,
-if they break the mean rate together, or if the spread has grown by more than the limit. Otherwise only those that add no file are held.
+if they break the mean rate together, or if the spread has grown by more than the limit. Otherwise a delivery is held in three cases:
 
-What remains:
+- It removes files, and the mean rate differs from what the new blocks explain by more than half of the limit. The half is a margin for that estimate, and was not calibrated.
+- It adds no file, and the spread exceeds the limit.
+- No run has judged it, and a delivery that breaks a limit has replaced its files.
 
+What remains, each with a strict xfail test except the last:
+
+- A night whose rate change cancels that of a held night breaks no limit, so it gets no hold of its own.
+- A correct delivery stays held if it was first judged together with a faulty one, and no figure tells them apart: the fault differs between the levels of a factor,
+  or is a removal. Freeing it at the other's revert would let later rows dilute it where it was the cause, so it needs an acceptance.
 - A night that distorts only the relativities, behind a held night that distorts them more, gets no hold of its own. After the revert it is judged as a missed delivery, so
   a much larger night can dilute it. The same holds for such a night under an update of the model that is then undone.
 - A copy of held rows in one commit, with `allow_repeats`, and the removal of the held files in the next, is a removal without a replacement. The limits judge the copy.
-- A compaction of a faulty delivery that no model has run, and the first two nights of files that are sorted by their claims, are known issues with strict xfail tests.
-  Neither has had an attempt here.
+- A compaction of a faulty delivery that no model has run, and the first two nights of files that are sorted by their claims, have had no attempt here.
 - 0.4.0's script overwrote a held `.NIGHT.json` with a later refusal. Nothing then shows that the night was held, and it is judged as a missed delivery.
 
 ## False holds

@@ -91,6 +91,7 @@ class Hold(Struct, frozen=True):
     rate_spread: float = 0.0  # the part of the result's rate change that differs between rows
     # By delivery that broke no limit by itself after an update: the model's earlier digest.
     earlier_digests: dict[str, str] = {}
+    removal_causes: tuple[str, ...] = ()  # deliveries with `includes_removals`, even if it is False
 
 
 class Change(NamedTuple):
@@ -102,6 +103,7 @@ class Change(NamedTuple):
     includes_removals: bool
     # Only in a hold of release 0.6.0: the sequence up to which that release has published.
     legacy_sequence: int | None = None
+    accepted_sequences: tuple[int, ...] = ()  # of later snapshots, each accepted with its blocks
 
 
 class HoldRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -18,12 +18,15 @@ def create_blocks(row_count, ratio, **fields):
     return NewBlocks(block_count=1, row_count=row_count, **totals, **interval, **fields)
 
 
-def select_names(deliveries, spread=0.0, held_spreads=None):
-    """`deliveries` has the row count and the ratio of each, or None for one that only removes."""
+def select_names(deliveries, spread=0.0, held_spreads=None, removal_effect=0.0, **fields):
+    """`deliveries` has the row count and the ratio of each, or None for one that only removes.
+
+    `fields` are those of delivery "b".
+    """
     figures = {name: create_blocks(*item) for name, item in deliveries.items() if item}
     row_count = sum(item.row_count for item in figures.values())
     excess = sum(item.actual - item.expected for item in figures.values())
-    mean = excess / (KEPT_COUNT + row_count)
+    mean = excess / (KEPT_COUNT + row_count) + removal_effect
     ratio = max(max(item.ratio, 1 / item.upper) for item in figures.values())
     changes = RefitChanges(
         shifts=[],
@@ -46,8 +49,14 @@ def select_names(deliveries, spread=0.0, held_spreads=None):
         )
         for x, y in (held_spreads or {}).items()
     ]
-    candidates = [NewDelivery(name, name, bool(item), False) for name, item in deliveries.items()]
-    return tuple(map("".join, select_causes(changes, candidates, holds, KEPT_COUNT + row_count)))
+    candidates = [
+        NewDelivery(name, name, bool(item), False, not item)._replace(
+            **fields if name == "b" else {}
+        )
+        for name, item in deliveries.items()
+    ]
+    causes = select_causes(changes, candidates, holds, KEPT_COUNT + row_count)
+    return "".join(causes.proven), "".join(causes.possible)
 
 
 @pytest.mark.parametrize(
@@ -61,7 +70,8 @@ def select_names(deliveries, spread=0.0, held_spreads=None):
         ({"a": (20_000, 0), "b": (500, 2)}, 0, {"a": 0}, ("b", "")),  # only its ratio
         ({"a": (20_000, 0), "b": (20_000, 1)}, 0.1, {"a": 0}, ("", "b")),  # its relativities
         ({"a": (20_000, 1), "b": (20_000, 1)}, 0.1, {"a": 0.12}, ("", "")),
-        ({"a": (20_000, 0), "b": None}, 0, {"a": 0}, ("", "b")),
+        ({"a": (20_000, 0), "b": None}, 0, {"a": 0}, ("", "")),
+        ({"a": (20_000, 0), "b": None}, 0.1, {"a": 0.12}, ("", "b")),
         ({"a": (20_000, 0.85), "b": (20_000, 0.85)}, 0, None, ("", "ab")),
         ({"a": (500, 0), "b": (20_000, 0.85), "c": (20_000, 0.85)}, 0, {"a": 0}, ("", "bc")),
     ],
@@ -70,6 +80,19 @@ def test_delivery_is_held_unless_others_explain_the_limit(
     deliveries, spread, held_spreads, expected
 ):
     assert select_names(deliveries, spread, held_spreads) == expected
+
+
+@pytest.mark.parametrize("additions", [None, (3000, 1)])
+@pytest.mark.parametrize(("effect", "expected"), [(-0.09, "b"), (0.04, "b"), (0.01, "")])
+def test_removal_is_held_unless_the_additions_explain_the_mean_rate(additions, effect, expected):
+    deliveries = {"a": (3000, 0), "b": additions}
+    assert select_names(deliveries, 0, {"a": 0}, effect, has_removals=True) == ("", expected)
+
+
+@pytest.mark.parametrize(("replaced_by", "expected"), [({"c"}, "b"), ({"d"}, "")])
+def test_delivery_is_held_with_the_faulty_one_that_replaced_its_files(replaced_by, expected):
+    deliveries = {"b": (100, 1), "c": (20_000, 0), "d": (100, 1)}
+    assert select_names(deliveries, replaced_by=replaced_by) == ("c", expected)
 
 
 def test_largest_blocks_have_the_replaced_rows():

@@ -58,6 +58,22 @@ def test_trace_follows_the_held_blocks(steps, expected):
     assert covered == [True, *expected]
 
 
+@pytest.mark.parametrize(
+    ("steps", "expected"),
+    [
+        ([("c", ""), ("", "ab"), ("ab", "")], [False, False, False, False]),
+        ([("c", "ab"), ("d", "c"), ("ab", "d")], [True, False, False, True]),  # a correction
+        ([("", "a"), ("a", ""), ("c", "b")], [True, False, True, True]),  # half of the delivery
+    ],
+)
+def test_acceptance_releases_only_the_blocks_of_its_snapshot(steps, expected):
+    change = Change("2", "s2", "s1", False, accepted_sequences=(2,))
+    trace = ChangeTrace(change, 1, frozenset("ab"), set())
+    for sequence, step in enumerate(steps, 2):
+        trace.apply_step(sequence, create_step(*step))
+    assert list(map(trace.covers_snapshot, range(1, 5))) == expected
+
+
 def test_held_removal_ends_when_its_blocks_are_back():
     trace = create_trace(missing_ids="rs")
     for sequence, added in enumerate("crs", 2):
@@ -71,9 +87,14 @@ def test_only_a_publication_that_covers_the_delivery_ends_its_hold():
         create_result(4, "held", hold=None, accepted_deliveries=("2",)),
     )
     accepted = decisions.accept_result(later, None)
+    (hold,) = holds = apply_results((), [held], "ab")
+    assert not (hold.is_ended or hold.change.accepted_sequences)
     for other in (create_result(4), later, replace(accepted, model="b")):
-        assert [hold.is_ended for hold in apply_results((), [held, other], "ab")] == [False]
-    assert [hold.is_ended for hold in apply_results((), [held, accepted], "ab")] == [True]
+        assert apply_results(holds, [other], "ab") == holds
+    change = hold.change._replace(accepted_sequences=(accepted.position[0],))
+    assert apply_results(holds, [accepted], "ab") == (replace(hold, change=change),)
+    own = replace(accepted, snapshot=hold.change.snapshot)
+    assert apply_results(holds, [own], "ab") == (replace(hold, is_ended=True),)
 
 
 def test_job_key_changes_with_every_input_of_the_fit():

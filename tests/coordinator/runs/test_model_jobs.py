@@ -9,6 +9,7 @@ from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER
 from fewround.coordinator.jobs import job_submissions
 from fewround.coordinator.models import records
 from fewround.coordinator.runs import model_jobs
+from fewround.coordinator.runs.active_run import VerifiedFit
 from fewround.errors import RefusalError
 from fewround.protocol.models import RunRequest
 from fewround.store.sqlite import SqliteStore
@@ -33,8 +34,8 @@ async def prepare_models(leader):
     return may_end
 
 
-def submit_run(leader):
-    request = RunRequest(dataset="claims", snapshot="latest")
+def submit_run(leader, **settings):
+    request = RunRequest(dataset="claims", snapshot="latest", **settings)
     return leader.runs.submit_run(request, UNNAMED_SUBMITTER)
 
 
@@ -66,5 +67,21 @@ async def test_waiting_models_do_not_poll(tmp_path, monkeypatch):
         monkeypatch.setattr(records, "list_results", spy := Mock(wraps=records.list_results))
         await asyncio.sleep(0.3)
         assert spy.call_count == 0
+        may_end.set()
+        assert await list_statuses(leader, run) == ["refused"] * MODEL_COUNT
+
+
+@run_in_event_loop
+async def test_model_waits_for_a_delayed_run_that_has_its_unsaved_hold(tmp_path, monkeypatch):
+    monkeypatch.setattr(model_jobs.ModelJobs, "_is_delayed", lambda *_: True)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        may_end = await prepare_models(leader)
+        earlier = leader.runs._active[(await submit_run(leader, atomic=True)).run_id]
+        earlier.fits["m0"] = VerifiedFit(None, "", Mock(exceeds_max_rate_change=True), set(), 0)
+        await commit_files(leader.repository, "a", "b")
+        run = await submit_run(leader)
+        await wait_until(lambda: len(leader.jobs.active) >= 2 * MODEL_COUNT - 1)
+        assert leader.runs._active[run.run_id].awaited_runs == {"m0": earlier}
+        del earlier.fits["m0"]
         may_end.set()
         assert await list_statuses(leader, run) == ["refused"] * MODEL_COUNT

@@ -484,3 +484,64 @@ def test_restored_files_stop_a_model_that_was_published_without_them(portfolio, 
     portfolio.client.revert_delivery(portfolio.dataset, "revert-2")
     results = portfolio.run_delivery("3", create_later_rows(3), exit_code=3)
     assert [list_held_names(results[model]) for model in "ab"] == [["2"], ["2"]]
+
+
+def test_accepted_correction_does_not_release_the_files_that_it_replaced(portfolio, held_job_id):
+    result = portfolio.run_delivery("3", create_rows(2, 1500), remove=["2"], exit_code=3)["a"]
+    portfolio.client.accept_job(result["job_id"])
+    portfolio.run_delivery("4", create_later_rows(4))
+    portfolio.create_model("new")
+    result = portfolio.run("--snapshot", "2", models=["new"], exit_code=3)["new"]
+    assert list_held_names(result) == ["2"]
+    portfolio.client.revert_delivery(portfolio.dataset, "3")
+    result = portfolio.run("--snapshot", "latest", models=["a"], exit_code=3)["a"]
+    assert "2" in list_held_names(result)
+    portfolio.client.accept_job(result["job_id"])
+    portfolio.run_delivery("5", create_later_rows(5))
+
+
+@pytest.mark.parametrize(("row_count", "exit_code"), [(6000, 3), (100, 0)])
+def test_removal_behind_a_hold_is_held_if_it_moves_the_mean_rate(portfolio, row_count, exit_code):
+    portfolio.client.update_model(portfolio.get_name("a"), max_delivery_ratio=1e6)
+    portfolio.run_delivery("2", create_rows(2, row_count, rate=1.2))
+    portfolio.client.update_model(portfolio.get_name("a"), max_rate_change=0.05)
+    portfolio.run_delivery("3", create_rows(3, 6000, rate=0), exit_code=3)
+    rows = create_rows(4, 1500, 0.65) if exit_code else None
+    portfolio.run_delivery("4", rows, remove=["2"], exit_code=3)
+    portfolio.client.revert_delivery(portfolio.dataset, "3")
+    rate = 0.66 if exit_code else 0.6
+    result = portfolio.run_delivery("5", create_rows(5, 120_000, rate), exit_code=exit_code)["a"]
+    assert not portfolio.read_result("5")["changes"]["exceeds_max_rate_change"]
+    assert list_held_names(result) == ["4"] * bool(exit_code)
+
+
+def test_reverted_removal_needs_no_file_that_another_delivery_has_replaced(portfolio):
+    portfolio.client.update_model(portfolio.get_name("a"), max_delivery_ratio=1e6)
+    portfolio.run_delivery("2", create_rows(2, 6000, rate=1.2))
+    portfolio.run_delivery("3", create_rows(3, 1500))
+    portfolio.client.update_model(portfolio.get_name("a"), max_rate_change=0.05)
+    portfolio.commit_delivery("4", create_rows(4, 1500), remove=["3"])
+    portfolio.run_delivery("5", remove=["2"], exit_code=3)
+    portfolio.client.revert_delivery(portfolio.dataset, "5")
+    fit = portfolio.client.fit(portfolio.dataset, FORMULA)
+    assert "5" not in [item.delivery for item in fit.result.held_deliveries or ()]
+
+
+def test_revert_of_a_rewrite_does_not_release_the_unjudged_files(portfolio):
+    portfolio.commit_delivery("2", BAD_ROWS)
+    rows = pd.concat([BAD_ROWS, create_rows(3, 300)])
+    portfolio.run_delivery("3", rows, remove=["2"], exit_code=3)
+    portfolio.client.revert_delivery(portfolio.dataset, "3")
+    result = portfolio.run("--snapshot", "latest", exit_code=3)["a"]
+    assert "2" in list_held_names(result)
+
+
+def test_backfill_before_an_accepted_update_stops_no_later_night(portfolio):
+    portfolio.commit_delivery("2", create_later_rows(2))
+    portfolio.client.update_model(portfolio.get_name("a"), max_rate_change=0.05)
+    portfolio.run_delivery("3", create_later_rows(3))
+    portfolio.client.update_model(portfolio.get_name("a"), "claims ~ 1")
+    result = portfolio.run_delivery("4", create_later_rows(4), exit_code=3)["a"]
+    portfolio.client.accept_job(result["job_id"])
+    portfolio.run("--snapshot", "2", exit_code=3)
+    portfolio.run_delivery("5", create_later_rows(5))

@@ -4,12 +4,13 @@ import random
 import shutil
 import time
 
+import pandas as pd
 import pytest
 
 from fewround import DeliveryWriter
 from tests.support.cluster import run_cluster, wait_until
 from tests.support.nights import ROW_COUNT, Nights
-from tests.support.runs import Portfolio, assert_is_pooled_fit, create_rows
+from tests.support.runs import FORMULA, Portfolio, assert_is_pooled_fit, create_rows
 
 
 @pytest.fixture(scope="module")
@@ -211,6 +212,55 @@ def test_recovery_restores_an_acceptance(restorable, evidence, has_hold):
     import_results(portfolio)
     assert list(portfolio.get_history().values()) == ["published"] * (1 + len(paths))
     portfolio.run_delivery("4", create_rows(4, rate=0.65))
+
+
+def test_recovery_by_a_backlog_holds_the_delivery_that_overwrote_the_held_file(restorable):
+    portfolio, backup_path = restorable, restorable.directory / "backup.zip"
+    portfolio.cluster.back_up_store(backup_path)
+    paths = [portfolio.deliver("2", rows := create_rows(2, 500, rate=0))]
+    portfolio.run("--delivery", paths[0], exit_code=3)
+    (portfolio.get_path("2").parent / ".held/2").unlink()
+    rows = pd.concat([rows, create_rows(3, 20_000)]).sample(frac=1, random_state=0)
+    paths.append(portfolio.deliver("3", rows, remove=["2"]))
+    portfolio.run("--delivery", paths[1], exit_code=3)
+    portfolio.cluster.restore_store(backup_path)
+    portfolio.client.commit_dataset(portfolio.dataset, delivery=paths)
+    import_results(portfolio)
+    result = portfolio.run_delivery("4", create_rows(4), exit_code=3)["a"]
+    assert "within its limits" in result["message"]
+
+
+def test_import_before_the_last_commit_holds_that_delivery_too(restorable):
+    portfolio, backup_path = restorable, restorable.directory / "backup.zip"
+    portfolio.cluster.back_up_store(backup_path)
+    paths = [portfolio.deliver("2", create_rows(2, 20_000, 0.7))]
+    portfolio.run("--delivery", paths[0], exit_code=3)
+    portfolio.client.revert_delivery(portfolio.dataset, "2")
+    paths.append(portfolio.deliver("3", create_rows(3, 20_000, 0.7)))
+    portfolio.run("--delivery", paths[1], exit_code=3)
+    portfolio.cluster.restore_store(backup_path)
+    portfolio.client.commit_dataset(portfolio.dataset, delivery=paths[0])
+    import_results(portfolio)
+    portfolio.client.revert_delivery(portfolio.dataset, "2")
+    portfolio.client.commit_dataset(portfolio.dataset, delivery=paths[1])
+    result = portfolio.run_delivery("4", create_rows(4, 200_000), exit_code=3)["a"]
+    assert "within its limits" in result["message"]
+
+
+def test_recovery_does_not_reopen_the_hold_of_an_undone_update(restorable):
+    portfolio, backup_path = restorable, restorable.directory / "backup.zip"
+    portfolio.cluster.back_up_store(backup_path)
+    paths = []
+    for night, formula, exit_code in ((2, "claims ~ 1", 3), (3, FORMULA, 0), (4, FORMULA, 0)):
+        portfolio.client.update_model(portfolio.get_name("a"), formula)
+        paths.append(portfolio.deliver(str(night), create_rows(night)))
+        portfolio.run("--delivery", paths[-1], exit_code=exit_code)
+    portfolio.cluster.restore_store(backup_path)
+    for path in paths:
+        portfolio.client.commit_dataset(portfolio.dataset, delivery=path)
+    import_results(portfolio)
+    portfolio.run_delivery("5", create_rows(5))
+    assert [x for x, status in portfolio.get_history().items() if status == "held"] == ["2"]
 
 
 def test_recovery_orders_results_without_names_by_time(restorable):

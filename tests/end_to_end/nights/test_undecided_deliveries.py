@@ -1,10 +1,11 @@
-"""Two deliveries that the limits judge wrongly. The README lists them as known issues."""
+"""Deliveries that the limits judge wrongly. The README lists them as known issues."""
 
+import pandas as pd
 import pytest
 
 from fewround import DeliveryWriter
 from tests.support.cluster import run_cluster
-from tests.support.runs import Portfolio, create_rows
+from tests.support.runs import FORMULA, Portfolio, create_rows
 
 
 @pytest.fixture(scope="module")
@@ -39,3 +40,74 @@ def test_files_that_are_sorted_by_their_claims_are_published(portfolio):
             for has_claims, part in rows.groupby(rows.claims > 0):
                 writer.write_table(part.reset_index(drop=True), f"{name}-{has_claims}")
         portfolio.run("--delivery", writer.path)
+
+
+def publish_history(portfolio):
+    portfolio.client.update_model(portfolio.get_name("a"), max_rate_change=0.05)
+    portfolio.run_delivery("1", create_rows(1, 60_000))
+
+
+def create_distorted_rows(seed, row_count, **area_factors):
+    rows = create_rows(seed, row_count)
+    return rows.assign(claims=rows.claims * rows.area.map(area_factors))
+
+
+def run_last_night(portfolio, row_count):
+    """Return its status, so that only the caller's assertion is expected to fail."""
+    path = portfolio.deliver("last", create_rows(9, row_count))
+    run = portfolio.client.submit_run(portfolio.dataset, delivery=path)
+    return portfolio.client.wait_for_run(run)["results"][0]["status"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no spread of its own")
+@pytest.mark.parametrize("cause", ["delivery", "update"])
+def test_distorted_relativities_behind_another_cause_stay_held(portfolio, cause):
+    publish_history(portfolio)
+    if cause == "delivery":
+        portfolio.run_delivery("2", create_distorted_rows(2, 60_000, A=2, B=1, C=0), exit_code=3)
+    else:
+        portfolio.client.update_model(portfolio.get_name("a"), "claims ~ 1")
+    portfolio.run_delivery("3", create_distorted_rows(3, 10_000, A=2, B=1, C=0), exit_code=3)
+    if cause == "delivery":
+        portfolio.client.revert_delivery(portfolio.dataset, "2")
+    else:
+        portfolio.client.update_model(portfolio.get_name("a"), FORMULA)
+    assert run_last_night(portfolio, 300_000) == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a broken limit opens a hold")
+def test_delivery_that_cancels_the_rate_change_of_a_held_one_stays_held(portfolio):
+    publish_history(portfolio)
+    portfolio.run_delivery("2", create_rows(2, 40_000, rate=0.72), exit_code=3)
+    portfolio.run_delivery("3", create_rows(3, 40_000, rate=0.48), exit_code=3)
+    portfolio.client.revert_delivery(portfolio.dataset, "2")
+    assert run_last_night(portfolio, 300_000) == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy replaces no held file")
+def test_copy_of_held_rows_stays_held_after_the_removal_of_their_files(portfolio):
+    publish_history(portfolio)
+    portfolio.run_delivery("2", rows := create_rows(2, 1500, rate=0), exit_code=3)
+    mixed_rows = pd.concat([rows, create_rows(3, 12_000)]).sample(frac=1, random_state=0)
+    path = portfolio.deliver("3", mixed_rows)
+    portfolio.client.commit_dataset(portfolio.dataset, delivery=path, allow_repeats="3/*")
+    portfolio.commit_delivery("4", remove=["2"])
+    assert run_last_night(portfolio, 1500) == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="either delivery may be the cause")
+@pytest.mark.parametrize("fault", ["area", "removal"])
+def test_correct_delivery_that_is_judged_with_a_faulty_one_is_free_after_its_revert(
+    portfolio, fault
+):
+    publish_history(portfolio)
+    if fault == "area":
+        portfolio.commit_delivery("faulty", create_distorted_rows(2, 30_000, A=1, B=1, C=0))
+        portfolio.run_delivery("correct", create_rows(3), exit_code=3)
+    else:
+        result = portfolio.run_delivery("2", create_rows(2, 20_000, 0.85), exit_code=3)["a"]
+        portfolio.client.accept_job(result["job_id"])
+        portfolio.commit_delivery("correct", create_rows(3, 1500, rate=0.66))
+        portfolio.run_delivery("faulty", remove=["2"], exit_code=3)
+    portfolio.client.revert_delivery(portfolio.dataset, "faulty")
+    assert run_last_night(portfolio, 1500) == "published"

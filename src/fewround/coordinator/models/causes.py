@@ -16,6 +16,8 @@ from fewround.protocol.results import LimitName, NewBlocks, RefitChanges
 LARGEST_SUFFIX = "/largest files"  # of a group of a delivery's blocks; no name has a slash
 
 _RATE_LIMITS: tuple[LimitName, ...] = ("mean_rate_change", "rms_rate_change")
+# Of `max_rate_change`. The effect of removals is a difference from an estimate, so it has a margin.
+_REMOVAL_BOUND_SHARE = 0.5
 
 
 class NewDelivery(NamedTuple):
@@ -25,6 +27,8 @@ class NewDelivery(NamedTuple):
     snapshot: str
     has_additions: bool
     is_out_of_bounds: bool  # one of its files breaks `mean_bounds`
+    has_removals: bool = False  # of rows that the previous result may have had
+    replaced_by: Set[str] = frozenset()  # the deliveries whose figures may include its rows
 
 
 class Causes(NamedTuple):
@@ -32,6 +36,7 @@ class Causes(NamedTuple):
 
     proven: dict[str, str]  # each breaks a limit by itself
     possible: dict[str, str]  # nothing else explains a broken limit
+    removals: tuple[str, ...] = ()  # those of both whose removed rows may be the cause
 
 
 def list_blamed_paths(changes: RefitChanges) -> set[str]:
@@ -66,7 +71,7 @@ def select_causes(
     figures = _index_figures(changes, deliveries)
     broken = {limit.name: limit for limit in list_broken_limits(changes)}
     rate_limits = [broken[name] for name in _RATE_LIMITS if name in broken]
-    rate_bound = (rate_limits[0].bound or 0.0) if rate_limits else math.inf
+    rate_bound = math.inf if changes.max_rate_change is None else changes.max_rate_change
     kept_count = row_count - (changes.new_blocks.row_count if changes.new_blocks else 0)
 
     def breaks_mean_rate(selected: Iterable[NewDelivery]) -> bool:
@@ -92,9 +97,19 @@ def select_causes(
         or breaks_mean_rate(others)
         or compute_rate_spread(changes) - known_spread > rate_bound
     )
-    if not is_unexplained:  # no figure shows the effect of a removal
-        others = [item for item in others if rate_limits and not item.has_additions]
-    return Causes(*({item.name: item.snapshot for item in items} for items in (proven, others)))
+    removals = set[str]()
+    if _estimate_removal_effect(changes, kept_count) > _REMOVAL_BOUND_SHARE * rate_bound:
+        removals.update(item.name for item in (*proven, *others) if item.has_removals)
+    elif compute_rate_spread(changes) > rate_bound:  # no figure has the spread of a removal
+        removals.update(item.name for item in others if not item.has_additions)
+    if not is_unexplained:
+        proven_names = {item.name for item in proven}
+        others = [x for x in others if x.name in removals or x.replaced_by & proven_names]
+    return Causes(
+        proven={item.name: item.snapshot for item in proven},
+        possible={item.name: item.snapshot for item in others},
+        removals=tuple(sorted(removals)),
+    )
 
 
 def select_largest_blocks(row_counts: Mapping[str, int], row_count: int) -> Set[str]:
@@ -117,6 +132,14 @@ def _index_figures(
     figures = blocks.deliveries or {}
     names = [item.name for item in deliveries if item.has_additions]
     return figures if figures.keys() & names or not names else figures | {names[-1]: blocks}
+
+
+def _estimate_removal_effect(changes: RefitChanges, kept_count: int) -> float:
+    """Return the size of the change of the mean rate that the new blocks do not explain."""
+    if changes.rate_change is None:
+        return math.inf
+    estimate = _estimate_rate_change([changes.new_blocks] if changes.new_blocks else [], kept_count)
+    return abs(changes.rate_change - estimate)
 
 
 def _estimate_rate_change(blocks: Collection[NewBlocks], kept_count: int) -> float:

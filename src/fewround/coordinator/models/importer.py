@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Iterable
 
 import msgspec
 from msgspec.structs import replace
@@ -72,7 +73,8 @@ class Importer:
                     continue
                 dataset = self._repository.datasets[model.dataset]
                 located = await self._locate_result(dataset, result)
-                if located.status == "held" and not (located.hold or located.held_deliveries):
+                has_holds = located.hold or located.held_deliveries
+                if located.status == "held" and (located != result or not has_holds):
                     content = await records.load_document(self._repository, result)
                     fit = await asyncio.to_thread(msgspec.json.decode, content, type=FitResult)
                     located = await self._hold_result(model, located, fit)
@@ -87,6 +89,9 @@ class Importer:
         if _needs_acceptance(fit, model):
             return decisions.accept_result(held, None) if night.is_confirmed else held
         is_clear = night.is_published and not held.held_deliveries
+        if is_clear and result.snapshot in self._repository.datasets[model.dataset].snapshots:
+            # As in its run, it ends the holds of an undone update.
+            return replace(result, accepted_deliveries=held.accepted_deliveries)
         return result if night.is_confirmed or is_clear else held
 
     async def _hold_result(
@@ -95,9 +100,10 @@ class Importer:
         """Return `result` as held, with the hold that its run has opened."""
         dataset = self._repository.datasets[model.dataset]
         names = [item.delivery for item in fit.held_deliveries or () if item.model == model.name]
-        causes = {x: dataset.deliveries[x].snapshot for x in names if x in dataset.deliveries}
         ids = {record.sequence: key for key, record in dataset.snapshots.items()}
         snapshot = ids.get(result.position[0])
+        own_snapshot = snapshot if is_located(result) else None
+        causes = await self._locate_causes(model, names, own_snapshot)
         if snapshot and not is_located(result):  # any later commit may have its rows
             later = list_new_deliveries(dataset, snapshot, dataset.latest_snapshot or "")
             causes |= later if _needs_acceptance(fit, model) else {}
@@ -108,17 +114,41 @@ class Importer:
         history = records.list_results(self._repository, model.name)
         plan = decisions.plan_fit(model, decisions.find_previous_result(history, result), False)
         target = replace(result, snapshot=snapshot)
+        is_updated = bool(
+            (changes := fit.changes)
+            and changes.changed_options
+            and plan.previous
+            and plan.previous.job_id == changes.previous_job_id
+        )
         judged = await verdicts.judge_fit(
-            self._repository, self._lineage, plan, target, fit.job_id, fit.changes, causes
+            self._repository, self._lineage, plan, target, fit.job_id, changes, causes, is_updated
         )
         if result.snapshot == snapshot:  # otherwise the holds may be on rows that it lacks
             result = replace(result, accepted_deliveries=judged.accepted_deliveries)
         return replace(
             result,
             message=judged.message or "The result's file is not that of a published night.",
-            hold=judged.hold and replace(judged.hold, earlier_digests={}),
+            hold=judged.hold,
             held_deliveries=judged.held_deliveries,
         )
+
+    async def _locate_causes(
+        self, model: ModelRecord, names: Iterable[str], snapshot: str | None
+    ) -> dict[str, str]:
+        """Return the snapshot of each delivery that may have the rows of the held `names`.
+
+        `snapshot` is that of the result which states them, if its commit is repeated.
+        """
+        dataset, causes = self._repository.datasets[model.dataset], dict[str, str]()
+        holds = records.list_holds(self._repository, dataset.name)
+        held_names = {hold.change.delivery for hold in holds if hold.model == model.name}
+        for name in names:
+            if delivery := dataset.deliveries.get(name):
+                causes[name] = delivery.snapshot
+                causes |= await self._lineage.list_overwriting_deliveries(dataset.name, delivery)
+            elif snapshot and name not in held_names:
+                causes |= list_new_deliveries(dataset, "", snapshot)
+        return causes
 
     async def _locate_result(self, dataset: DatasetRecord, result: ModelResult) -> ModelResult:
         """Return `result` at the commit that has repeated its lost one, if there is one.

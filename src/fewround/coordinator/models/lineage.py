@@ -126,9 +126,29 @@ class Lineage:
         candidates = [Change(*item, previous, includes_removals) for item in deliveries.items()]
         traces = await self._find_covering_traces(dataset, candidates, snapshot_id)
         return [
-            causes.NewDelivery(*change[:2], bool(trace.added_ids), change.delivery in out_of_bounds)
+            causes.NewDelivery(
+                *change[:2],
+                has_additions=bool(trace.added_ids),
+                is_out_of_bounds=change.delivery in out_of_bounds,
+                has_removals=trace.has_removals,
+                replaced_by=_list_replacing_deliveries(trace, traces.values()),
+            )
             for change, trace in traces.items()
         ]
+
+    async def list_overwriting_deliveries(
+        self, name: str, delivery: DeliveryRecord
+    ) -> dict[str, str]:
+        """Return the snapshot of each later delivery of its backlog, if that lacks its blocks."""
+        dataset, key = self._repository.datasets[name], delivery.snapshot
+        if not delivery.is_superseded:
+            return {}
+        step = (await self._load_steps(dataset, [key]))[key]
+        if step.added.keys() >= set(_list_added_ids(delivery)):
+            return {}
+        backlog = list_new_deliveries(dataset, "", key).keys() & dataset.deliveries.keys()
+        later = (x for x in sorted(backlog) if dataset.deliveries[x].sequence > delivery.sequence)
+        return dict.fromkeys(later, key)
 
     async def list_holds(self, name: str, snapshot: str) -> list[HoldRecord]:
         """Return the open holds, of any model, whose changes `snapshot` may have."""
@@ -162,7 +182,9 @@ class Lineage:
             traces = {change: self._traces.get_value(key) for change, key in keys.items()}
             new_changes = [change for change, trace in traces.items() if trace is None]
             known = {change: trace for change, trace in traces.items() if trace}
-            known |= await self._extend_traces(dataset, known.values(), new_changes, sequence)
+            # A later acceptance also releases its blocks in this snapshot.
+            last = max([sequence, *(x for change in keys for x in change.accepted_sequences)])
+            known |= await self._extend_traces(dataset, known.values(), new_changes, last)
             for change in new_changes:
                 self._traces.put_value(keys[change], known[change])
         return {change: known[change] for change in keys if known[change].covers_snapshot(sequence)}
@@ -246,13 +268,25 @@ def _begin_trace(dataset: DatasetRecord, change: Change, step: Step, total: Step
     that a revert is never held.
     """
     additions = _select_additions(dataset, change.delivery, change.snapshot, step)
-    has_removals = step.removed and (change.includes_removals or not additions)
+    # A removed block that the published snapshot lacks may have replaced any of that one's.
+    removals = step.removed if step.removed.keys() <= total.removed.keys() else total.removed
     return ChangeTrace(
         change,
         dataset.snapshots[change.snapshot].sequence,
         frozenset(key for key in additions if key in total.added),
-        missing_ids=set(total.removed if has_removals else ()),
+        missing_ids=set(removals if change.includes_removals or not additions else ()),
+        has_removals=bool(removals),
     )
+
+
+def _list_replacing_deliveries(trace: ChangeTrace, others: Iterable[ChangeTrace]) -> frozenset[str]:
+    """Return the deliveries whose blocks have replaced those of `trace`, directly or not."""
+    ids = trace.suspect_ids - trace.added_ids
+    return frozenset(x.change.delivery for x in others if not x.added_ids.isdisjoint(ids))
+
+
+def _list_added_ids(delivery: DeliveryRecord) -> list[str]:
+    return delivery.added_ids.hex(" ", _BLOCK_ID_BYTES).split()
 
 
 def _select_additions(
@@ -260,7 +294,7 @@ def _select_additions(
 ) -> frozenset[str]:
     """Return the additions of `step`, which made `snapshot`, that are those of `delivery`."""
     backlog = {
-        record.name: record.added_ids.hex(" ", _BLOCK_ID_BYTES).split()
+        record.name: _list_added_ids(record)
         for record in dataset.deliveries.values()
         if record.is_superseded
         and record.snapshot == snapshot

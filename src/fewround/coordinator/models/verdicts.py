@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fewround.coordinator.models import causes, decisions, holds, records
 from fewround.coordinator.models.decisions import FitPlan
 from fewround.coordinator.models.lineage import Lineage
-from fewround.protocol.models import Hold, HoldRecord, ModelResult, RunTarget
+from fewround.protocol.models import Hold, HoldRecord, ModelRecord, ModelResult, RunTarget
 from fewround.protocol.results import RefitChanges
 from fewround.store.repository import Repository
 
@@ -20,10 +20,12 @@ async def judge_fit(
     job_id: str,
     changes: RefitChanges | None,
     stated_causes: Mapping[str, str] = {},
+    is_updated: bool | None = None,
 ) -> ModelResult:
     """Return the fit as published or held. The caller has the models' lock until it is saved.
 
     `stated_causes` has the snapshot of each delivery that an imported fit reports as held.
+    `is_updated` is whether such a fit has another model than `plan.previous`.
     """
     model, dataset = plan.model, repository.datasets[plan.model.dataset]
     previous = plan.previous.snapshot if plan.previous else ""
@@ -38,15 +40,24 @@ async def judge_fit(
         deliveries = await lineage.describe_deliveries(
             dataset.name, previous, target.snapshot, changes
         )
+        for index, item in enumerate(deliveries):
+            result = records.find_result(repository, model.name, item.name)
+            if result and result.status == "held":  # its run has judged its own figures
+                deliveries[index] = item._replace(replaced_by=frozenset())
         row_count = dataset.snapshots[target.snapshot].summary.row_count
         found = causes.select_causes(changes, deliveries, earlier_holds, row_count)
         hold = replace(
             hold,
             includes_removals=not causes.is_cause_in_additions(changes),
             rate_spread=causes.compute_rate_spread(changes),
+            removal_causes=found.removals,
         )
     digest = plan.previous.model_digest if plan.previous else ""
-    if digest not in ("", holds.compute_model_digest(model)):
+    if is_updated is None:
+        is_updated = digest != holds.compute_model_digest(model)
+    if digest and is_updated:
+        if _has_published_update(repository, model, target):
+            found = found._replace(possible={})
         hold = replace(hold, earlier_digests=dict.fromkeys(found.possible, digest))
     hold = replace(hold, deliveries={**stated_causes, **found.proven, **found.possible})
     covering = await lineage.list_holds(dataset.name, target.snapshot)
@@ -64,3 +75,13 @@ async def judge_fit(
     result = decisions.judge_result(plan, target, changes, effective, hold, dataset)
     own = (item.change.delivery for item in covering if item.model == model.name)
     return replace(result, accepted_deliveries=tuple(dict.fromkeys([*own, *hold.deliveries])))
+
+
+def _has_published_update(repository: Repository, model: ModelRecord, target: RunTarget) -> bool:
+    """Return whether `target` is a backfill before a published result of the model as it is now."""
+    latest = decisions.find_previous_result(records.list_results(repository, model.name))
+    return (
+        latest is not None
+        and latest.position > target.position
+        and latest.model_digest == holds.compute_model_digest(model)
+    )

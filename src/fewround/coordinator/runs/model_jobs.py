@@ -166,8 +166,11 @@ class ModelJobs:
             while name not in other.results:
                 earlier = other.record.target
                 history = records.list_results(self._repository, name)
+                fit = other.fits.get(name)  # an atomic run saves its hold only with all results
+                has_unsaved_hold = isinstance(fit, VerifiedFit) and fit.has_broken_limit
                 if earlier.delivery != target.delivery and (
-                    not decisions.may_become_previous(earlier, history, target) or may_skip(other)
+                    not decisions.may_become_previous(earlier, history, target)
+                    or (may_skip(other) and not has_unsaved_hold)
                 ):
                     break
                 run.awaited_runs[name] = other
