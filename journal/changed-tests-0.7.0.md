@@ -75,6 +75,7 @@ Holds are no longer part of results:
   In `test_old_image_is_detected_after_a_write_that_most_workers_missed`, the write without any worker is now refused, so one worker returns for it. They replace the two tests that asserted the loss.
 - The same file (*fault*): `test_restart_needs_only_one_worker_that_kept_running` and `test_pause_under_a_leader_that_kept_running_does_not_block_a_restart` have the evidence of that old image. With the same faults and times,
   they now require `starting`, and service after `store confirm`. The test of a short pause confirms its first restart for that reason. The test of a 30 s pause is deleted with the timer that it tested.
+- `run_leader` of `support/leaders.py` waits for the first quorum's write. That write could take the lock that `test_cancelled_job_names_exactly_the_commit_that_it_made` watches, which failed once.
 - `support/leaders.py` and `benchmarks/emulated_workers.py` register with a revision, because a worker without one confirms no store.
 - `coordinator/models/test_decisions.py`: the test of the default bound is deleted with that bound. The test of expiry also requires the later held results, and allows for them in its count.
   `test_history_is_bounded_and_its_jobs_are_deleted_with_it` keeps night 4 for the same reason.

@@ -61,6 +61,7 @@ async def run_leader(store, checks_submissions=False):
         leader.handle_message(connection, Registration(repository.store_revision, ()), 0)
         while not leader._is_confirmed:
             await asyncio.sleep(0.01)
+        await leader.acknowledgements.update_quorum()  # or its write would race with the test's
         leader.driver.core.registry.advance_clock = lambda seconds: None  # the worker is never late
         try:
             yield leader, connection
