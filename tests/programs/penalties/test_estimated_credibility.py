@@ -5,6 +5,9 @@ import pandas as pd
 import pytest
 
 import fewround
+from tests.support.combinations import refit_on_sources
+from tests.support.nested_models import create_nested_model, measure_drift
+from tests.support.rows import create_source
 
 FORMULA = "y ~ C(level, credibility=auto)"
 GAMMA, TWEEDIE = {"family": "gamma"}, {"family": "tweedie", "power": 1.5}
@@ -118,3 +121,20 @@ def test_gaussian_strength_beside_a_stated_one_maximizes_reml():
 
     lower, found, upper = (compute_criterion(strength * x) for x in (0.99, 1.0, 1.01))
     assert found < min(lower, upper)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_gaussian_fit_of_few_rows_has_the_maximum_of_its_wide_form(seed):
+    """The dispersion at the default strengths is far too large to show the trends."""
+    generator, names = np.random.default_rng(seed), ["postcode", "brand", "year"]
+    rows = pd.DataFrame(generator.integers((0, 0, 2015), (60, 6, 2025), (600, 3)), columns=names)
+    effect = generator.normal(0, 0.3, 60)[rows.postcode]
+    effect += generator.normal(0, 0.03, 6)[rows.brand] * (rows.year - 2020)
+    rows = rows.assign(margin=generator.normal(10 + effect, 0.1), district=rows.postcode // 10)
+    model = create_nested_model(rows, "margin", "C(brand, credibility=auto) * year")
+    wide, dense = (
+        fewround.fit(rows, formula, **model.options)
+        for formula in (model.wide_formula, model.dense_formula)
+    )
+    assert measure_drift(wide, dense) < 0.05
+    assert measure_drift(dense, refit_on_sources(dense, [create_source(rows)])) < 0.02

@@ -126,7 +126,13 @@ def compute_newton_step(objective: Objective, sums: RoundSums) -> NewtonStep:
 def _compute_penalized_step(objective: Objective, penalty: Penalty, sums: RoundSums) -> NewtonStep:
     estimate_dispersion = partial(estimate_credibility_dispersion, objective, sums)
     model = create_quadratic_model(penalty, sums.estimate, sums.gradient, sums.hessian)
-    step = solve_with_strengths(penalty, model, estimate_dispersion, objective.determinant_gradient)
+    step = solve_with_strengths(
+        penalty,
+        model,
+        estimate_dispersion,
+        objective.determinant_gradient,
+        not objective.family.curvature_rate,
+    )
     if step is None:
         return NewtonStep(objective, sums, np.zeros(len(model.score)), Decomposition(sums.hessian))
     if sums.is_sampled:

@@ -20,7 +20,7 @@ _STATIONARY_SMOOTH_LOG_CHANGE = 2e-2
 # The active coordinates and the dispersion depend on the strengths, and the reverse.
 _ALTERNATION_LIMIT = 20
 _FIRST_LOG_CHANGE_LIMIT = 16.0  # after a reversal; a number's unit can put a strength anywhere
-_LOG_DISPERSION_TOLERANCE = 1e-3
+_LOG_DISPERSION_TOLERANCE, _GLOBAL_LOG_DISPERSION_CHANGE = 1e-3, 0.05
 
 
 def solve_with_strengths(
@@ -28,8 +28,12 @@ def solve_with_strengths(
     model: QuadraticModel,
     get_dispersion: Callable[[PenalizedStep], float],
     determinant_gradient: FloatArray | None,
+    is_exact: bool,
 ) -> PenalizedStep | None:
-    """Return the step with estimated strengths. `penalty` has those of the last round."""
+    """Return the step with estimated strengths. `penalty` has those of the last round.
+
+    If `model` `is_exact`, as for a Gaussian response, no later round searches again.
+    """
     if not penalty.has_estimated_strength:
         return solve_penalized_step(penalty, model)
     information = None
@@ -44,6 +48,7 @@ def solve_with_strengths(
 
     step = solve_step(penalty)
     dispersion, previous_residual, damping = 0.0, 0.0, 1.0
+    searched_log = math.inf  # of the dispersion at the last search from several starts
     for index in range(_ALTERNATION_LIMIT):
         if step is None or not (target := get_dispersion(step)) > 0:
             break
@@ -58,7 +63,11 @@ def solve_with_strengths(
         likelihood = MarginalLikelihood(
             step, information, dispersion, penalty, determinant_gradient
         )
-        if (strengths := likelihood.find_strengths(index == 0)) is not None:
+        # The dispersion decides which maximum is the highest, and the first may be far too large.
+        is_moved = abs(math.log(dispersion) - searched_log) > _GLOBAL_LOG_DISPERSION_CHANGE
+        is_global = index == 0 or (is_exact and is_moved)
+        searched_log = math.log(dispersion) if is_global else searched_log
+        if (strengths := likelihood.find_strengths(is_global)) is not None:
             step = solve_step(penalty.replace_strengths(strengths), step.point)
         elif abs(residual) < _LOG_DISPERSION_TOLERANCE:
             break
