@@ -129,6 +129,20 @@ def test_restored_job_keeps_the_output_that_it_has_finished(directory, tmp_path,
         assert list_published_digits(tmp_path) == "12"
 
 
+@pytest.mark.xfail(strict=True, reason="A worker that missed `finish` restores its backup.")
+def test_restored_job_leaves_one_output_if_only_some_workers_have_finished(tmp_path):
+    digits = set()
+    for worker, steps in (("w0", ["finish", "remove"]), ("w1", ["remove"])):
+        root = tmp_path / worker
+        directory = OutputDirectory(str(root / "output"), str(root / "data"), worker)
+        run_steps(directory, stage_files(directory, "old", "1"))
+        run_steps(directory, request := stage_files(directory, "new", "2", overwrite=True))
+        for step in steps:
+            directory.answer_request(replace(request, step=step))
+        digits.add(list_published_digits(root))
+    assert len(digits) == 1
+
+
 @pytest.mark.parametrize("damage", [Path.unlink, lambda path: path.write_text("ro")])
 def test_missing_or_short_file_is_not_published(directory, tmp_path, damage):
     request = stage_files(directory, "job", "12")
