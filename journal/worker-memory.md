@@ -68,3 +68,18 @@ a new formula 1.19 times, one with `C(year)` 1.5 times, and nights 1.05 to 1.15 
 - Each open segment has up to 96 MiB of samples and statistics, as the manual states.
 - The main process keeps a compressed bitmap for each deletion vector that a Delta log still has. Reading a superseded one on demand would free those, but a committed snapshot would
   then become unreadable as soon as `VACUUM` deletes its vector.
+
+## The main job on an idle machine
+
+`dense_workers.py --rows 5e7 --perils 2 --cases new-formula night --repeats 1` alternated between 0.6.0 and commit d45e61fe, which has the other fixes of this release too.
+The figures are the worker's core-seconds in each run. The first run of 0.6.0 timed out while it wrote the data.
+
+| Case | 0.6.0 | d45e61fe |
+|---|---|---|
+| Commit | 7.16, 7.39 | 7.49, 7.40, 7.33 |
+| First fit | 0.25, 0.26 | 0.31, 0.26, 0.25 |
+| New formula | 0.20, 0.21 | 0.24, 0.21, 0.24 |
+| First night | 0.52, 0.40 | 0.56, 0.40, 0.57 |
+| Second night | 0.54, 0.43 | 0.52, 0.52, 0.50 |
+
+The ranges overlap in every case, but so few runs cannot exclude a slowdown of 10%.
