@@ -8,12 +8,13 @@ import pytest
 
 from fewround.kernels.fused import plan
 from fewround.passes.refit import deliveries, segment_sums
+from fewround.passes.refit.outlier_files import select_outliers
 from fewround.passes.refit.rate_changes import FittedModel
 from fewround.programs.binding.binding import bind_design
 from fewround.programs.fit import fit_model
 from fewround.programs.refit.changes import Bounds
 from fewround.programs.refit.refit import refit_model
-from fewround.protocol.aggregate import merge_aggregates
+from fewround.protocol.aggregate import merge_aggregates, unpack_result
 from fewround.protocol.datasets import Block
 from fewround.protocol.specification import FitOptions, ModelSpecification
 from fewround.segments.format import SegmentHints
@@ -204,3 +205,21 @@ def test_totals_of_each_block_equal_those_of_its_file(options, monkeypatch):
     assert not source.file_row_count
     np.testing.assert_allclose(actual.sums, expected.sums, rtol=1e-11)
     assert actual.maxima == expected.maxima
+
+
+@pytest.mark.parametrize("multiplier", [0, 1])
+def test_unlisted_file_without_claims_is_an_outlier_in_a_segment(multiplier, monkeypatch):
+    monkeypatch.setattr(deliveries, "_MINIMUM_MULTIPLICITY", 0)
+    policies = {"age": np.arange(POLICY_COUNT) % 60}
+    claims = np.random.default_rng(0).poisson(0.02, (8, POLICY_COUNT))
+    claims[5] *= multiplier
+    sources = [
+        create_source(pa.table(policies | {"claims": x}), f"{i}") for i, x in enumerate(claims)
+    ]
+    source = SegmentedSource(sources, [build_source_segment(sources)])
+    design = run_program(bind_design(ModelSpecification(formula="claims ~ age")), sources).design
+    model = FittedModel(design, np.array([np.log(0.02), 0]))
+    request = deliveries.DeliveryRequest(model, (deliveries.OTHER_BLOCKS, "0"))
+    totals = unpack_result(compute_reply(request, source), request.create_result())
+    assert not source.file_row_count
+    assert select_outliers(totals.outlier_ids) == (set() if multiplier else {"5"})
