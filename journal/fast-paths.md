@@ -76,6 +76,20 @@ The aim was a ratio of 1.5. The first fit misses it, since it reads the files, a
 is the first on the new segments. A first commit cannot tell `cancelled` from the count of a rare peril, which must stay sparse.
 Storing such a column with the entries, like an exposure, would keep more rows merged. That was not tried.
 
+A second measurement with `--nulls`, after the later fixes of the check of units, gave these core-seconds:
+
+| Case | All rows | `cancelled == 0` | Ratio |
+|---|---|---|---|
+| The first commit and fit | 3.60 (3.60) | 7.86 (8.53) | 2.2 |
+| The second fit | 0.13 (0.16) | 0.42 (0.48) | 3.2 |
+| A later fit | 0.13 (0.16) | 0.15 (0.16) | 1.2 |
+| The first night | 0.48 (0.50) | 0.52 (0.54) | 1.1 |
+| The second night | 0.56 (0.58) | 0.69 (0.80) | 1.2 |
+
+So the night's 1.6 did not repeat, and was probably noise. The two first fits still miss the aim, once for each such column. The second probably computes the
+new segments' statistics and samples, which the first fit does without `where`. That was not profiled. The miss stays, since a first fit on the commit's segments would have to
+subtract the cancelled rows, which is what gave wrong sums in 0.6.0. `test_first_fit_with_a_sparse_condition_reads_no_file` is expected to fail.
+
 | One round on 500,000 slots, ns for each (the least of 11, median of three runs) | 0.6.0 | Now |
 |---|---|---|
 | `log(value)`, which is unchanged, and shows the noise | 7.5 | 8.2 |

@@ -12,6 +12,7 @@
   A night's smallest and largest file mean is now the one that files with 1,000 values in all have reached. Small files so count together, and also become usual together.
 - **Rejected:** Listing the files at new paths first. A day of 800 files would fill the list, and a producer that renames its files has only new paths.
   Totals for every file from every worker, which would be 800 × 1.2 million values.
+- **False holds:** `benchmarks/delivery_limits.py` prints the same before and after: 0 in 365 nights, and all 150 faults detected. Among the 1,300 rewritten files, the first two nights are held.
 - **Cost:** One more exchange, over the outliers alone, on a night that has over 512 new files and an outlier. Each reply has two more values for each listed file and column.
   Neither was timed.
 - **Limits:** A file with under 32 values counts only in the night's mean. An unlisted file is no outlier if each of its parts has under 32 values, or expects under 12 claims.

@@ -223,3 +223,17 @@ def test_unlisted_file_without_claims_is_an_outlier_in_a_segment(multiplier, mon
     totals = unpack_result(compute_reply(request, source), request.create_result())
     assert not source.file_row_count
     assert select_outliers(totals.outlier_ids) == (set() if multiplier else {"5"})
+
+
+@pytest.mark.xfail(strict=True, reason="A commit packs a mostly zero column in the sparse table.")
+def test_first_fit_with_a_sparse_condition_reads_no_file(tmp_path):
+    generator, ages = np.random.default_rng(0), np.arange(POLICY_COUNT) % 60
+    sources = []
+    for index in range(4):
+        claims, cancelled = generator.poisson(0.03, (2, POLICY_COUNT))
+        cancelled_ages = pa.array(ages, mask=cancelled > 0)
+        table = pa.table({"age": cancelled_ages, "claims": claims, "cancelled": cancelled})
+        sources.append(create_source(table, f"{index}"))
+    model = ModelSpecification(formula="claims ~ age", where="cancelled == 0")
+    program = fit_model(model, FitOptions())
+    assert run_job(program, sources, [build_source_segment(sources)], tmp_path)[1] == 0
