@@ -52,6 +52,12 @@ A correction, wider limits and a model's deletion no longer end a hold. These te
   missed restores. It adds backfills, expiry and deletions of the model, and has 200 histories instead of 300.
 - `history/nightly/run_checks.py` allows a held result without a defect or a broken limit if each of its holds is that of a defective delivery.
 
+An acceptance releases only the blocks of its snapshot, and a removal is judged by its effect:
+
+- `test_only_a_publication_that_covers_the_delivery_ends_its_hold` in `models/test_decisions.py` expects the accepted sequence for a later snapshot, and an ended hold for the
+  delivery's own. The model of `models/test_hold_histories.py` no longer accepts a delivery whole, and has corrections and more restores in its draws.
+- In `models/test_causes.py`, a removal without an effect behind a held night is no longer held. New cases require a hold if it moves the mean rate, or if the spread can hide it.
+
 Holds are no longer part of results:
 
 - `test_hold_outlives_the_history` no longer expects a `refused` entry in place of the expired holder, and still requires the hold. The test of expiry in
