@@ -157,3 +157,11 @@ def test_text_has_the_digest_of_its_integer_and_of_no_other():
     texts = ["", "-", ".0", "-.0", "7.1", "7.", "7a", " 7", "7-", str(2**64 + 7), "7", "0"]
     texts += ["07", "7.0", "-0", "00", "-07", "-7"]
     assert len(set(create_digest_column(pa.array(texts)).values.tolist())) == len(texts)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a sample of rows is compared")
+def test_few_repeated_rows_among_many_new_ones_are_found():
+    kept = np.arange(1_000_000)
+    new = np.concatenate([len(kept) + np.arange(90_000), kept[::250_000]])
+    for salt in range(10):
+        assert find_repeated_files([kept], [new], salt=salt) == [0]

@@ -298,3 +298,20 @@ def test_page_without_evaluation_and_with_40000_unverified_blocks(results, open_
     assert "rows are missing" in page.get_by_role("alert").inner_text()
     assert page.locator(".bar").count() == 0
     assert page.locator("#convergence circle").count() == len(fit["manifest"]["rounds"]) + 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HTML collapses a label's spaces")
+def test_labels_that_differ_only_in_spaces_look_different(open_report):
+    rows = create_policies()
+    rows["label"] = rows.area.map(dict(zip("ABCD", ["", "a", " a", "a "], strict=True)))
+    page = open_report(fewround.fit(rows, "claims ~ label").document)
+    texts = find_card(page, "relativities", "label").locator("tbody tr > :first-child")
+    assert len(set(texts.all_inner_texts()) - {""}) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wide fit's note omits the cause")
+def test_wald_table_of_a_wide_fit_states_why_it_lacks_terms(open_report):
+    rows = create_policies()
+    rows["zone"] = np.arange(len(rows)) % 2001
+    fit = fewround.fit(rows, "claims ~ fuel + s(age) + C(zone, credibility=5)")
+    assert "shrunk" in open_report(fit.document).locator("#terms").inner_text()

@@ -4,6 +4,8 @@ import asyncio
 import os
 import shutil
 import threading
+from concurrent.futures import Future
+from functools import partial
 from itertools import chain, repeat
 from unittest.mock import AsyncMock, Mock
 
@@ -157,18 +159,41 @@ async def test_kill_between_exchanges_keeps_the_record_of_progress(tmp_path):
         assert reply is REPLY
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only a later exchange clears an end."
+)
 @run_in_event_loop
-async def test_third_kill_within_one_exchange_fails_the_task_even_after_progress(tmp_path):
-    """The cause of a kill is unknown, and only a completed exchange clears it."""
-    replies = []
+async def test_kills_do_not_fail_a_job_that_progresses_within_one_exchange(tmp_path):
     for index in range(3):
         task = replace(TASK, index=index)
         await interrupt_tasks(tmp_path / "file", "run_job_task", [task])
         attempts = TaskAttempts(tmp_path / "file")
-        replies.append(await attempts.run_job_task(task, AsyncMock(return_value=REPLY)))
+        reply = await attempts.run_job_task(task, AsyncMock(return_value=REPLY))
         attempts._writer.shutdown()
-    assert replies[:2] == [REPLY, REPLY]
-    assert "3 times" in replies[2].message
+        assert reply is REPLY
+
+
+class DeferredWrite(Future):
+    """A slow write, which the process's exit drops unless something has waited for it."""
+
+    def __init__(self, function, *arguments, **options):
+        super().__init__()
+        self.write_file = partial(function, *arguments, **options)
+
+    def add_done_callback(self, callback):
+        if not self.done():
+            self.set_result(self.write_file())
+        super().add_done_callback(callback)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing waits for the last write.")
+@run_in_event_loop
+async def test_shutdown_with_a_slow_disk_counts_as_no_end(tmp_path):
+    attempts = TaskAttempts(tmp_path / "file")
+    attempts._writer = Mock(submit=DeferredWrite)
+    with pytest.raises(asyncio.CancelledError):
+        await attempts.run_job_task(TASK, AsyncMock(side_effect=asyncio.CancelledError))
+    assert not TaskAttempts(tmp_path / "file").has_ended(TASK)
 
 
 @run_in_event_loop

@@ -217,3 +217,13 @@ def test_earlier_column_names_outlast_the_log_and_the_state(data):
     assert file.block_id in {
         x.block_id for x in forget_state(data).scanner.scan_dataset(DATASET).files
     }
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each logged vector keeps its bitmap")
+def test_bitmaps_of_superseded_vectors_do_not_accumulate(data):
+    editor, action = create_table(data, pa.table({"x": range(100)}))
+    for count in range(1, 21):
+        editor.delete_rows(editor.list_live_actions()[0], range(count))
+    data.scanner.scan_dataset(DATASET)
+    record = data.scanner._states[DATASET].records[action["path"]]
+    assert sum(bool(file.view.kept_rows) for _, file in record.views) <= 10

@@ -13,6 +13,8 @@ from msgspec.structs import replace
 
 from fewround.blocks.reading.reader import BlockUnavailableError
 from fewround.blocks.records import inspect_file
+from fewround.blocks.scanning.scan_records import ScanRecord
+from fewround.cache_files import save_cached_value
 from fewround.cli.main import main
 from fewround.columns.construction import convert_column
 from fewround.errors import RefusalError
@@ -22,9 +24,15 @@ from fewround.model.design.saved import load_model
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.design.stored_types import ConversionError
 from fewround.notebook.functions import fit
-from fewround.protocol.schema import ColumnDefinition, ColumnType, decode_schema, parse_definition
+from fewround.protocol.schema import (
+    ColumnDefinition,
+    ColumnType,
+    decode_schema,
+    encode_schema,
+    parse_definition,
+)
 from fewround.tabular.table_files import read_table
-from tests.support.blocks import expand_column
+from tests.support.blocks import DATASET, expand_column
 from tests.support.fixtures import convert_to_release
 from tests.support.parquet_writers import SPARK_LEGACY_METADATA, write_fastparquet_file
 
@@ -122,6 +130,19 @@ def test_order_that_is_too_long_to_keep_counts_as_unstored(tmp_path, is_ordered)
     frame = pd.DataFrame({"rank": pd.Categorical.from_codes([0, 1], labels, is_ordered)})
     frame.to_parquet(path := tmp_path / "a.parquet")
     assert read_definitions(path, ["rank"])["rank"].has_unstored_order == is_ordered
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the saved record stays valid")
+def test_long_order_that_release_0_6_0_has_scanned_counts_as_unstored(data):
+    labels = [f"rank {number}" for number in range(2001, 0, -1)]
+    frame = pd.DataFrame({"rank": pd.Categorical.from_codes([0, 1], labels, ordered=True)})
+    frame.to_parquet(data.directory / "a")
+    schema = encode_schema({"rank": ColumnDefinition(ColumnType("text"))})
+    file = replace(inspect_file(data.directory, "a"), schema=schema, uncompressed_bytes=0)
+    records = {"a": ScanRecord(file.signature, file)}
+    save_cached_value(data.root / "state" / "hashes" / DATASET, "records 20", records)
+    (scanned,) = data.scanner.find_files(DATASET, data.scan_files()["a"].block_id)
+    assert decode_schema(scanned.schema)["rank"].has_unstored_order
 
 
 @pytest.mark.parametrize("content", ["{", "[" * 100_000, '{"columns": 1}'], ids=len)

@@ -263,3 +263,44 @@ def test_earlier_publication_is_not_reported_as_last_night_s(browser, portfolio,
         serve_overview(page, overview)
         expect(page.locator("#nights-summary > strong")).to_have_text(expected)
         expect(page.locator("#nights-summary")).not_to_have_class(re.compile("success"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only delivered datasets are counted")
+def test_model_of_a_dataset_without_a_delivery_counts_as_unpublished(browser, portfolio):
+    overview = create_large_overview()
+    (entry,) = overview.nights
+    model = replace(entry.models.pop(), published_delivery=None, results=[])
+    overview.nights.append(replace(entry, dataset="home", nights=[], models=[model]))
+    with open_page(browser, portfolio.cluster) as page:
+        serve_overview(page, overview)
+        verdict = page.locator("#nights-summary > strong", has_text="49")
+        assert verdict.inner_text().startswith("49 of 50 published")
+
+
+# The leader's request fails, and no later one is answered, as with a paused coordinator.
+IS_SEARCH_REPORTED = """async () => {
+    const { Connection } = await import(new URL("connection.js", document.scripts[0].src));
+    let requestCount = 0, isReported = false;
+    await new Promise((resolve) => {
+        window.fetch = () => requestCount++ ? new Promise(() => resolve()) : Promise.reject();
+        new Connection([], "token").findLeader("/", () => (isReported = true));
+    });
+    return isReported;
+}"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`onSearch` follows a failed search")
+def test_data_counts_as_stale_as_soon_as_the_search_for_a_leader_starts(browser, portfolio):
+    with browser.new_page() as page:
+        page.goto(f"{portfolio.cluster.local.topology.coordinator_urls[0]}/ui")
+        assert page.evaluate(IS_SEARCH_REPORTED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all models share one search text")
+def test_search_for_a_coefficient_does_not_apply_to_the_next_model(browser, portfolio):
+    with open_page(browser, portfolio.cluster) as page:
+        page.evaluate("location.hash = 'model=motor.fire'")
+        page.get_by_role("searchbox", name="Find a coefficient").fill("age")
+        page.evaluate("location.hash = 'model=motor.free'")
+        page.locator("h1", has_text="motor.free").wait_for()
+        assert page.get_by_role("searchbox", name="Find a coefficient").input_value() == ""

@@ -19,9 +19,10 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.jobs import attempts, job_submissions, service
 from fewround.protocol.api import CommitRequest
+from fewround.protocol.messages import Heartbeat, TaskProgress
 from fewround.store import audit_lines
 from fewround.store.sqlite import SqliteStore
-from tests.support.leaders import run_leader
+from tests.support.leaders import answer_scan, run_leader, wait_until
 from tests.support.stores import SUBMISSION, run_in_event_loop
 
 
@@ -198,3 +199,20 @@ async def test_write_of_a_cancelled_caller_logs_its_line_once(tmp_path, monkeypa
         await leader.jobs.cancel_job(job_ids[1])
         assert {leader.repository.jobs[x].status for x in job_ids} == {"cancelled"}
     assert [line.kwargs["job_id"] for line in logger.info.call_args_list] == job_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a saved exchange is progress")
+@run_in_event_loop
+async def test_job_whose_worker_reads_rows_under_each_leader_does_not_fail(tmp_path, monkeypatch):
+    job_id = None
+    for index in range(1, 7):
+        monkeypatch.setattr(attempts, "_IMPORT_KEY", f"process-{index}")
+        async with asyncio.timeout(60), run_leader(SqliteStore(tmp_path)) as (leader, connection):
+            job_id = job_id or (await leader.jobs.submit_job(SUBMISSION)).job_id
+            await wait_until(lambda: connection.scans.qsize() or not leader.jobs.active)
+            assert leader.jobs.get_status(job_id).error is None
+            answer_scan(leader, connection, await connection.scans.get(), "a")
+            await wait_until(lambda: leader.driver.core.jobs[job_id].exchange)  # noqa: B023
+            progress = TaskProgress(job_id, 0, 0, seconds=index, row_count=10 * index)
+            leader.handle_message(connection, Heartbeat((progress,)), 0)
+            await leader.jobs.save_progress()

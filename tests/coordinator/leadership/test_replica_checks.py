@@ -105,3 +105,9 @@ def list_count_times(monkeypatch, busy_seconds, admission_seconds=()):
 )
 def test_open_jobs_postpone_a_count(monkeypatch, busy_seconds, admission_seconds, expected):
     assert list_count_times(monkeypatch, busy_seconds, admission_seconds) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="even a delayed job postpones it")
+def test_change_of_workers_is_counted_within_a_minute_while_a_job_stays_open(monkeypatch):
+    count_times = list_count_times(monkeypatch, range(100, 1001), admission_seconds=(100,))
+    assert [second for second in count_times if 100 <= second <= 160]

@@ -378,3 +378,17 @@ def test_key_without_the_partition_column_decides_on_a_similar_label(site):
     site.expect_refusal()
     site.write_file("cover=fire_theft/part", POLICIES[1])
     assert site.commit() == 2 * ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it compares only whole files")
+def test_first_commit_refuses_a_file_that_repeats_half_of_another(site):
+    retry = pa.concat_tables([POLICIES[0][ROW_COUNT // 2 :], POLICIES[1]])
+    with pytest.raises(CommitRefusedError):
+        site.commit_tables([POLICIES[0], retry])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a row's hash has its time")
+def test_rows_with_a_new_load_time_are_found_among_new_rows(site):
+    site.commit_tables(POLICIES[:2])
+    site.write_file("retry", pa.concat_tables([create_policies(x, loaded_at=3600) for x in (1, 2)]))
+    site.expect_refusal()

@@ -4,6 +4,7 @@ import gc
 import json
 import pickle
 import uuid
+from unittest.mock import Mock
 
 import numpy as np
 import pandas as pd
@@ -14,6 +15,8 @@ import fewround
 from fewround import Fit
 from fewround.client.attachments import attach_tables
 from fewround.errors import RefusalError
+from fewround.expressions import lookups
+from fewround.limits import MAXIMUM_KEY_COUNT
 from fewround.protocol.attachments import find_attachment
 from fewround.tabular import lookup_files
 from tests.support.zoned_policies import (
@@ -318,3 +321,16 @@ def test_uuid_keys_are_their_text():
     stored = pa.table({"key": pa.array([key.bytes for key in keys], pa.uuid()), "zone": [1, 2]})
     expected = lookup_files.pack_table("zones", {"key": list(map(str, keys)), "zone": [1, 2]})
     assert lookup_files.pack_table("zones", stored).digest == expected.digest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its cache has room for only three")
+def test_four_columns_of_the_largest_table_are_unpacked_once(monkeypatch):
+    keys = np.arange(MAXIMUM_KEY_COUNT)
+    table = pa.table({"key": keys} | {f"x{count}": keys % count for count in (2, 3, 5, 7)})
+    terms = " + ".join(f"lookup(key, zones.{name})" for name in table.column_names[1:])
+    rows = pd.DataFrame({"key": keys[:210], "y": keys[:210] % 11})
+    fit = fewround.fit(rows, f"y ~ {terms}", tables={"zones": table})
+    fit.predict(rows)
+    monkeypatch.setattr(lookups, "_read_values", read_values := Mock(wraps=lookups._read_values))
+    fit.predict(rows)
+    assert read_values.call_count == 0
