@@ -110,3 +110,8 @@ Holds are no longer part of results:
 
 - `worker/test_segment_lifecycle.py`, `test_segments_precede_columns_and_may_exceed_the_cache`, and `start_worker` of `worker/test_segment_memory.py`: the cache is now also charged for a segment's
   Python strings. The expected size is that of the files plus `count_text_bytes`, and `count_resident_bytes` counts the strings too. The comparisons are still exact.
+
+## Open bugs
+
+- `worker/test_fault_isolation.py`: the test that required the failure of a task after a third kill is again `test_kills_do_not_fail_a_job_that_progresses_within_one_exchange`,
+  with its former body and strict xfail mark. That failure breaks a promise. `test_task_ends_few_processes` still requires the limit for a task that makes no progress.

@@ -68,7 +68,7 @@ keeps. Tests are named by their file in `tests/`, and a scenario by its title in
 | R12 | A window whose new month was written first | Refusal | [`--remove`](../docs/datasets.md#correcting-and-removing-files), as for every removal | `end_to_end/commits/test_stated_changes.py::test_window_accepts_a_month_that_was_written_before_the_expired_one` |
 | R13 | `fire_theft` is taken for a copy of `fire` | Fixed | | `end_to_end/commits/test_repeated_rows.py::test_key_without_the_partition_column_decides_on_a_similar_label` |
 | R14 | A second model repeats a rewrite | Fixed | | `end_to_end/nights/test_night_order.py::test_second_model_gets_the_snapshot_of_its_night` |
-| R15 | Three unrelated kills fail a job | Assumption | Only [without a second holder](../docs/architecture.md#a-task-that-crashes-its-worker) | `worker/test_fault_isolation.py::test_third_kill_within_one_exchange_fails_the_task_even_after_progress` |
+| R15 | Three unrelated kills fail a job | Assumption | Only [without a second holder](../docs/architecture.md#a-task-that-crashes-its-worker) | `worker/test_fault_isolation.py::test_kills_do_not_fail_a_job_that_progresses_within_one_exchange` |
 | R16 | No deviance test after a change of type | Refusal | [Fit both with one schema](../docs/column-types.md#saved-fits) | `end_to_end/columns/test_column_types.py::test_deviance_test_needs_a_change_of_type_that_keeps_every_value` |
 | R17 | A holdout hashes a date and a timestamp | Fixed | `--allow-different-data` | `programs/review/test_pure_premium_leaks.py::test_hashed_holdout_of_a_date_and_a_timestamp_needs_the_option` |
 | R18 | A removed file that is copied again refuses fits | Fixed | | `coordinator/inventories/test_submission_check.py::test_removed_file_refuses_no_job` |

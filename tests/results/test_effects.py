@@ -7,7 +7,9 @@ import numpy as np
 import pandas as pd
 import pytest
 
+import fewround
 from fewround import Fit, RefusalError
+from fewround.results.curves import find_column_range
 from fewround.results.effects import FittedModel
 from fewround.results.report.effect_sections import describe_relativities
 from tests.support.cluster import run_cluster
@@ -160,3 +162,12 @@ def test_comparison_of_nested_fits_states_the_deviance_test(deployment):
     smaller = cluster.client.fit("policies", "claims ~ area", exposure="exposure")
     expected = f"second fit lowers the deviance by {smaller.deviance - fit.deviance:,.2f}"
     assert expected in smaller.render_comparison(fit)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rounded end moves by a whole step")
+def test_curve_of_a_smooth_term_starts_at_a_minimum_with_many_digits():
+    generator = np.random.default_rng(0)
+    values = np.r_[5.123456789e-5, 1, generator.uniform(0.01, 1, 1000)]
+    rows = pd.DataFrame({"x": values, "y": generator.poisson(np.exp(np.sin(5 * values)))})
+    design = FittedModel(fewround.fit(rows, "y ~ s(x)").result).design
+    assert find_column_range(design, "x").minimum == pytest.approx(values[0], abs=1e-6)
