@@ -40,6 +40,8 @@ A test may change only as far as a changed rule requires. Each entry names the t
 
 ## Runs and holds
 
+- `test_thirty_nights.py` (*fault*) pauses the workers after it has seen the run's job, so the run can end first. That failed the test once on a loaded machine, without a fault of the product.
+  It still kills the leader on night 24, and still requires a kill before a run's publication. If that kill was too late, it adds one on nights 25, 28 and 29 until one is in time.
 A correction, wider limits and a model's deletion no longer end a hold. These tests relied on one of them:
 
 - `nights/test_nightly_script.py` (eight tests), `test_timely_night_follows_the_correction_of_another_model` in `nights/test_night_order.py`, and two tests in

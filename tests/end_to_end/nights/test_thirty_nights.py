@@ -41,7 +41,8 @@ FULL_LIST_NIGHTS = (0, 11, 22)
 BAD_NIGHT = 26
 
 # The faults, by night.
-LATE_COPY_NIGHT, SKIPPED_NIGHT, KILLED_LEADER_NIGHT = 6, 13, 24
+LATE_COPY_NIGHT, SKIPPED_NIGHT = 6, 13
+KILLED_LEADER_NIGHTS = (24, 25, 28, 29)  # until one kill has preceded the end of its run
 STOPPED_WORKER, STOPPED_WORKER_NIGHTS = "w1", (15, 16, 17)
 OLD_DISK_WORKER, OLD_DISK_NIGHTS, DISK_IMAGE_NIGHT = "w2", (21, 22), 2
 
@@ -172,8 +173,8 @@ def inject_worker_faults(cluster, night, image_directory):
     return set(cluster.worker_names) - ({OLD_DISK_WORKER} if night in OLD_DISK_NIGHTS else set())
 
 
-def kill_leader_during_run(cluster, words):
-    """Return the exit code and output of a call whose leader is killed while it has a job."""
+def kill_leader_during_run(cluster, words, night):
+    """Return a call's exit code and output, and whether its leader died before it had published."""
     leader, latest_job = cluster.get_leader(), cluster.client.list_jobs(1)[0]["job_id"]
     process = cluster.start_command(*words)
     wait_until(lambda: cluster.client.list_jobs(1)[0]["job_id"] != latest_job)
@@ -184,8 +185,7 @@ def kill_leader_during_run(cluster, words):
     for worker in cluster.worker_names:
         cluster.resume(worker)
     output = "".join(process.communicate())
-    assert f"night-{KILLED_LEADER_NIGHT - 1}" in published, "the run ended before the fault"
-    return process.returncode, output
+    return process.returncode, output, f"night-{night - 1}" in published
 
 
 def call_run(cluster, words):
@@ -235,7 +235,7 @@ def test_every_correct_night_is_published_without_a_person(cluster, tmp_path):
         formula = model["formula"].replace("C(Region)", factor)
         cluster.client.create_model(name, "claims", **model | {"formula": formula})
     producer, output_directory = Producer(tmp_path, frame), tmp_path / "fits"
-    backlog, repeated_nights, drifts = [], [], {}
+    backlog, repeated_nights, drifts, is_interrupted = [], [], {}, False
     with ThreadPoolExecutor(2) as executor:
         for night in range(NIGHT_COUNT):
             backlog.append(producer.deliver_night(night))
@@ -251,8 +251,11 @@ def test_every_correct_night_is_published_without_a_person(cluster, tmp_path):
                 # An analyst fits the earlier snapshot, which lacks a level of the new file.
                 formula = FORMULA.replace("C(Region)", factor)
                 cluster.run_command("fit", "claims", "--formula", formula, "--exposure", "Exposure")
-            call = kill_leader_during_run if night == KILLED_LEADER_NIGHT else call_run
-            exit_code, output = call(cluster, words)
+            if night in KILLED_LEADER_NIGHTS and not is_interrupted:
+                exit_code, output, is_interrupted = kill_leader_during_run(cluster, words, night)
+                print(f"The kill of night {night} interrupted its run: {is_interrupted}")
+            else:
+                exit_code, output = call_run(cluster, words)
             while exit_code == 75 and repeated_nights.count(night) < MAXIMUM_CALL_COUNT - 1:
                 repeated_nights.append(night)
                 exit_code, output = call_run(cluster, words)
@@ -273,6 +276,7 @@ def test_every_correct_night_is_published_without_a_person(cluster, tmp_path):
         check_bad_night_stays_held(cluster, output_directory)
         check_early_fits_are_recomputed(cluster, output_directory)
 
+    assert is_interrupted, "each run ended before the fault"
     drifts = {key: future.result() for key, future in drifts.items()}
     print(f"The largest drift of {len(drifts)} fits is {max(drifts.values()):.2g} standard errors.")
     print(f"Calls repeated although the files had arrived, by night: {repeated_nights}")
