@@ -7,15 +7,10 @@ import pytest
 from fewround.coordinator.models.causes import NewDelivery, select_causes, select_largest_blocks
 from fewround.protocol.limits import create_limit
 from fewround.protocol.models import Change, HoldRecord
-from fewround.protocol.results import NewBlocks, RefitChanges
+from fewround.protocol.results import RefitChanges
+from tests.support.model_records import create_blocks
 
 KEPT_COUNT = 60_000
-
-
-def create_blocks(row_count, ratio, **fields):
-    totals = {"actual": ratio * row_count, "expected": row_count, "ratio": ratio}
-    interval = {"lower": ratio, "upper": max(ratio, 1e-3), "usual_ratio": 1.0}
-    return NewBlocks(block_count=1, row_count=row_count, **totals, **interval, **fields)
 
 
 def select_names(deliveries, spread=0.0, held_spreads=None, removal_effect=0.0, **fields):

@@ -23,7 +23,7 @@ from fewround.store.changelog import NO_BLOCKS
 from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
 from fewround.store.sqlite import SqliteStore
-from tests.coordinator.models.test_causes import create_blocks
+from tests.support.model_records import create_blocks
 from tests.support.stores import run_in_event_loop
 
 COMMIT_KINDS = ("append", "append", "rewrite", "rewrite", "correct", "remove", "restore", "restore")
