@@ -40,6 +40,8 @@ worker's saved revision from its disk, and confirms the store only if it has tha
 | The last two workers of a shrunken set are down, and another returns | Writes continue | They wait |
 | All coordinators restart on etcd, with exactly half of the workers | Served | `store confirm` |
 | A worker fails together with the only coordinator, with three workers and two replicas | Served after the restart | It waits for that worker, or for `store confirm` |
+| The leader changes while too few workers follow | Results are served | All results wait, since the store does not record which writes were acknowledged |
+| The workers stop one at a time before the coordinators, and one of the last two does not return | Served | `store confirm` |
 | A cold start needs a worker that has lost its state directory | Served | `store confirm` |
 
 ## The cost in time
@@ -58,4 +60,5 @@ The new version has this release's other fixes too. Emulated workers write no fi
 - `store confirm` and retirements replace a set without its acknowledgement. If those workers return with an image from before, they confirm it.
 - Writes before the first commit have no set. A worker that returns with an old disk reports an old revision.
 - A failover still needs only one worker. A leader that was paused during other leaders' writes trusts its own last term.
-- A new leader's reads do not wait for the last write of its predecessor, which nobody may have acknowledged.
+- Workers that stop one at a time before the coordinators leave a quorum of two, and the cold start needs both. It has a strict `xfail` test.
+  Shrinking only after some seconds was not built: it would stop writes when workers fail in quick succession, and a slower shutdown would end the same way.

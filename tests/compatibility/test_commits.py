@@ -73,6 +73,34 @@ def test_expiry_frees_an_earlier_key(dataset, key):
     assert resolve_key(record, key, None) == f"{key}~2"
 
 
+def test_earlier_key_of_an_unchanged_commit_is_repeated_by_a_named_token(dataset):
+    commit_name_as_bob(dataset, "first")
+    record = commit_name_as_bob(dataset, "second")
+    assert resolve_key(record, "second", "alice") == "second@alice"
+    format_5 = {name: replace(item, submitter=None) for name, item in record.deliveries.items()}
+    record = replace(record, deliveries=format_5)
+    assert resolve_key(record, "second", "bob") == "second"
+
+
+def commit_name_as_bob(dataset, name):
+    disks = scan_disks(["a", "b", "empty"], "x=2", "z", "later")
+    request, repository = CommitRequest(name=name, expect_rows=300), dataset.open_repository()
+    outcome = dataset.run(commit_dataset(repository, "plain", request, disks, submitter="bob"))
+    assert not outcome.obstacles
+    return dataset.open_repository().datasets["plain"]
+
+
+def test_key_skips_the_name_of_another_submitters_delivery(dataset):
+    record = commit_name_as_bob(dataset, "night@alice")
+    assert resolve_key(record, "night", "alice") == "night@alice~2"
+    assert resolve_key(record, "night@alice", "bob") == "night@alice"
+
+
+@pytest.mark.xfail(strict=True, reason="A key without an owner is the name of its delivery.")
+def test_administrators_key_skips_the_name_of_another_submitters_delivery(dataset):
+    assert resolve_key(commit_name_as_bob(dataset, "night"), "night", None) != "night"
+
+
 def test_removed_blocks_do_not_count_as_new_files(dataset):
     disks = scan_disks(["a", "empty"], "x=2", "z") | scan_disks("b", "x", "y")
     assert list_codes(run_commit(dataset, "plain", disks)) == ["ambiguous_changes"]

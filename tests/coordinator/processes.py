@@ -45,13 +45,18 @@ def get_worker_states(cluster):
     return {worker["name"]: worker["state"] for worker in cluster.client.get_status()["workers"]}
 
 
-def send_request(cluster, path, body=None, *, method=None, token=None, node="coordinator-1"):
+def send_request(
+    cluster, path, body=None, *, method=None, token=None, node="coordinator-1", headers=None
+):
     """Return the status code and the content, without a retry."""
     topology = cluster.local.topology
     request = urllib.request.Request(
         f"http://127.0.0.1:{topology.coordinator_ports[node]}{path}",
         json.dumps(body).encode() if isinstance(body, dict) else body,
-        {"Authorization": f"Bearer {topology.client_token if token is None else token}"},
+        {
+            "Authorization": f"Bearer {topology.client_token if token is None else token}",
+            **(headers or {}),
+        },
         method=method,
     )
     try:

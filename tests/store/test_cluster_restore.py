@@ -21,7 +21,12 @@ from fewround.protocol.api import DatasetCreation
 from fewround.protocol.messages import Registration
 from fewround.store.records import HeldBlock
 from fewround.store.sqlite import SqliteStore
-from tests.coordinator.processes import get_worker_states, read_error_code
+from tests.coordinator.processes import (
+    create_submission,
+    get_worker_states,
+    read_error_code,
+    send_request,
+)
 from tests.support.cluster import run_cluster, run_command, wait_until
 from tests.support.commits import X
 from tests.support.leaders import Connection
@@ -251,6 +256,46 @@ def test_listing_does_not_wait_for_a_write_that_no_worker_has_saved(cluster):
     body = {"name": "filing", "snapshot": "latest"}
     assert read_error_code(cluster, "/v1/datasets/claims/tags", body) == "too_few_workers"
     assert read_status_error(cluster) is None
+
+
+@pytest.mark.parametrize("worker_count", [3])
+def test_unconfirmed_write_blocks_no_earlier_result_drain_or_submission(cluster):
+    submission = create_submission(model={"formula": "claims ~ age", "family": "poisson"})
+    cluster.client.wait(job_id := cluster.client.submit(submission)["job_id"])
+    for name in ("w0", "w1"):
+        cluster.pause(name)
+    assert create_later_dataset(cluster) == "too_few_workers"
+    assert read_error_code(cluster, f"/v1/jobs/{job_id}/result") is None
+    for method in ("PUT", "DELETE"):
+        assert read_error_code(cluster, "/v1/workers/w0/drain", method=method) is None
+    model = {"formula": "claims ~ 1", "family": "poisson"}
+    assert read_error_code(cluster, "/v1/jobs", create_submission(model=model)) is None
+
+
+@pytest.mark.parametrize(("cluster", "worker_count"), [(3, 3)], indirect=["cluster"])
+def test_new_leader_does_not_confirm_its_predecessors_write_without_the_quorum(cluster):
+    for name in ("w0", "w1"):
+        cluster.pause(name)
+    path, body = "/v1/datasets", {"name": "later", "worker_count": 1}
+    assert read_error_code(cluster, path, body, node=cluster.get_leader()) == "too_few_workers"
+    for name in ("w0", "w1", cluster.get_leader()):
+        cluster.kill(name)
+    wait_until(lambda: cluster.client.get_status()["is_store_confirmed"])
+    assert read_error_code(cluster, path, body, node=cluster.get_leader()) == "too_few_workers"
+    cluster.restart("w0")
+    wait_until(lambda: read_error_code(cluster, path, body, node=cluster.get_leader()) is None)
+
+
+def test_copy_of_an_answered_confirmation_does_not_confirm_a_later_leaders_store(cluster):
+    options = {"method": "POST", "headers": {"Request-Id": "a1b2c3"}}
+    assert read_error_code(cluster, "/v1/store/confirm", **options) is None
+    for name in ("coordinator-1", "w0"):
+        cluster.kill(name)
+    cluster.restart("coordinator-1")
+    wait_for_ready_worker(cluster)
+    assert read_error_code(cluster, "/v1/store/confirm", **options) == "conflict"
+    assert read_status_error(cluster) == "starting"
+    assert b"have not reported: w0" in send_request(cluster, "/v1/jobs")[1]
 
 
 @pytest.mark.parametrize("worker_count", [3])

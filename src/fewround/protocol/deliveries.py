@@ -90,6 +90,7 @@ class DeliveryRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_key_expired: bool = False  # the job whose idempotency key named it has expired
     added_ids: bytes = b""  # only if `is_superseded`: those of its added blocks, 16 bytes each
     night: str | None = None  # that of the run which committed it
+    submitter: str | None = None  # empty for a token without a name, and None before format 6
     has_stated_name: bool = False  # of a resolver's delivery: `name` is no idempotency key
     restored_ids: bytes = b""  # only with `reverts`: those of its added blocks, 16 bytes each
     settled_reverts: tuple[str, ...] = ()  # of a full list, which states all restored blocks

@@ -108,14 +108,19 @@ class DatasetRepository(JobRepository):
         is_new: bool = False,
         has_committed_files: bool = False,
     ) -> None:
-        """With `is_new`, the added workers are also `new_members`."""
+        """With `is_new`, the added workers are also `new_members`.
+
+        With `has_committed_files`, all of `workers` become `committed_members`, unless retired.
+        """
         dataset = self._datasets[name]
-        added = workers - {*dataset.members, *dataset.retired_members}
-        if added and not dataset.is_deleted:
+        active = workers - set(dataset.retired_members)
+        added = active - set(dataset.members)
+        is_promoted = has_committed_files and active - set(dataset.committed_members or ())
+        if (added or is_promoted) and not dataset.is_deleted:
             members = tuple(sorted({*dataset.members, *added}))
             new_members = tuple(sorted({*dataset.new_members, *(added if is_new else ())}))
             if has_committed_files:
-                committed = tuple(sorted({*(dataset.committed_members or ()), *added}))
+                committed = tuple(sorted({*(dataset.committed_members or ()), *active}))
                 dataset = replace(dataset, committed_members=committed)
             await self._save_dataset(replace(dataset, members=members, new_members=new_members))
 

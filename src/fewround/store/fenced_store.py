@@ -41,6 +41,7 @@ from fewround.store.records import (
     BLOB_PREFIXES,
     EXCHANGE_LOG_PREFIX,
     HEAD_KEY,
+    JOB_PREFIX,
     LEADERSHIP_PREFIX,
     RECEIPT_PREFIX,
     STORE_FORMAT_VERSION,
@@ -65,7 +66,9 @@ class FencedStore:
         self._store = store
         self.log_eviction_count = 0  # how often a full store has deleted the exchange logs
         self.receipts: dict[str, float] = {}  # the time of each, by id, oldest first
-        self.decision_revision = 0  # of this leadership's last write that `is_decision`
+        # Of the last write that `is_decision`. Any write of an earlier leader may have been one.
+        self.decision_revision = head.revision
+        self.job_revisions: dict[str, int] = {}  # of each job's last decision, until confirmed
         self._number = store.leadership_number
         self._last_revisions: dict[str, int] = {}
         self._overflow_prefixes: dict[str, str] = {}  # of the records read or written, by key
@@ -203,6 +206,8 @@ class FencedStore:
         self.receipts |= receipts
         if has_decision:
             self.decision_revision = self.head.revision
+            job_ids = (key.split("/")[1] for key in records if key.startswith(JOB_PREFIX))
+            self.job_revisions |= dict.fromkeys(job_ids, self.decision_revision)
         if request and is_effect:
             request.is_pending = False
 

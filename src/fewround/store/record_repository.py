@@ -167,12 +167,19 @@ class RecordRepository:
     def decision_revision(self) -> int:
         return self._store.decision_revision
 
-    def repeat_decision(self) -> None:
-        """Treat all writes so far as decisions, since a response may report an earlier leader's."""
-        self._store.decision_revision = self._store.head.revision
+    def get_job_revision(self, job_id: str) -> int | None:
+        """Return the revision of this leadership's unconfirmed decision about the job, if any."""
+        return self._store.job_revisions.get(job_id)
+
+    def discard_job_revisions(self, confirmed_revision: int) -> None:
+        revisions = self._store.job_revisions.items()
+        self._store.job_revisions = {key: x for key, x in revisions if x > confirmed_revision}
 
     def has_receipt(self, receipt_id: str) -> bool:
         return receipt_id in self._store.receipts
+
+    def check_unanswered(self, receipt_id: str) -> None:
+        self._store.check_unanswered(receipt_id)
 
     @serialize_write
     async def save_receipt(self, receipt_id: str) -> None:

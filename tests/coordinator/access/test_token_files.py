@@ -72,7 +72,13 @@ def test_issue_and_revocation_need_no_restart_and_an_invalid_file_keeps_its_toke
 def test_invalid_file_does_not_keep_a_removed_token(cluster):
     path, text = get_token_path(cluster), get_token_path(cluster).read_text()
     removed = text.replace("secret-a", "secret-c")
-    for invalid in (f"retention_day = 30\n{removed}", f'{removed}\n[ # was "secret-a"', None):
+    truncated = text[: text.index("secret-a") + 3]
+    for invalid in (
+        f"retention_day = 30\n{removed}",
+        f'{removed}\n[ # was "secret-a"',
+        truncated,
+        None,
+    ):
         path.write_text(invalid) if invalid else path.unlink()
         wait_until(lambda: not is_accepted(cluster, ALICE))
         assert read_error_code(cluster, "/v1/status") == (None if invalid else "unauthorized")

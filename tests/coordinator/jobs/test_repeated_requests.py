@@ -401,6 +401,16 @@ async def test_scan_of_a_job_saves_a_member_unless_it_was_just_retired(tmp_path)
 
 
 @run_in_event_loop
+async def test_member_becomes_a_committed_member_once_a_scan_finds_a_committed_file(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        datasets = leader.repository.datasets
+        await leader.members.record_inventory("claims", "new", Inventory((create_file("b"),)))
+        assert "new" in set(datasets["claims"].members) - set(datasets["claims"].committed_members)
+        await leader.members.record_inventory("claims", "new", Inventory((create_file("a"),)))
+        assert "new" in datasets["claims"].committed_members
+
+
+@run_in_event_loop
 async def test_worker_that_returns_during_a_commit_is_not_retired(tmp_path):
     names = {"name": "claims", "worker": "worker"}
     request = make_mocked_request("DELETE", "/?if_silent=true", match_info=names)

@@ -18,11 +18,13 @@ def list_subsets(workers):
     return [set(items) for size in sizes for items in itertools.combinations(workers, size)]
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", range(80))
 def test_no_set_of_workers_confirms_an_image_that_lacks_a_confirmed_write(seed):
     generator = random.Random(seed)
     workers = list("abcdef"[: generator.randint(1, 6)])
     holders = quorums.Holders(frozenset(workers), generator.randint(1, 3))
+    if seed >= 40:
+        holders = holders._replace(zones={x: generator.choice("xyz") for x in workers})
     images, seen, confirmed = (
         [(quorums.create_quorum(holders.workers, holders),)],
         dict.fromkeys(workers, 0),
@@ -68,6 +70,26 @@ def test_writes_continue_without_the_larger_zone_and_without_drained_workers():
     assert quorums.can_confirm_write([quorums.plan_quorum(quorum, holders, set(zones))], {"f"})
 
 
+@pytest.mark.parametrize("worker_count", [6, 800])
+def test_writes_continue_without_a_zone_beside_an_absent_worker(worker_count):
+    zones = {worker: "xy"[worker % 2] for worker in range(worker_count)}
+    holders, followers = quorums.Holders(frozenset(zones), 2, zones), set(zones) - {0}
+    present = quorums.create_quorum(holders.workers, holders)
+    planned = quorums.plan_quorum(present, holders, followers)
+    assert quorums.plan_quorum(planned, holders, followers) == planned
+    for zone in "xy":
+        assert quorums.can_confirm_write([planned], {x for x in followers if zones[x] != zone})
+
+
+@pytest.mark.xfail(strict=True, reason="The quorum shrinks to the last two workers that stop.")
+def test_most_workers_confirm_the_store_after_all_have_stopped_one_at_a_time():
+    holders = quorums.Holders(frozenset(range(6)), 2)
+    quorum = quorums.create_quorum(holders.workers, holders)
+    for count in range(5, -1, -1):
+        quorum = quorums.plan_quorum(quorum, holders, set(range(count)))
+    assert quorums.can_confirm_store([quorum], holders.workers - {0})
+
+
 def test_quorum_follows_workers_that_leave_one_at_a_time():
     holders = quorums.Holders(frozenset(range(800)), 2)
     quorum = quorums.create_quorum(holders.workers, holders)
@@ -85,6 +107,17 @@ async def test_old_image_does_not_lower_the_revision_that_a_standby_has_followed
     with pytest.raises(asyncio.CancelledError):
         await live_terms.observe_terms(Mock(election_count=1), terms := {})
     assert terms["t"].revision == 9
+
+
+@run_in_event_loop
+async def test_old_image_shows_no_live_leader_to_a_new_standby(monkeypatch):
+    heads = [Head(store_id="s", created_at=0, term_id="t", revision=x) for x in (9, *[5] * 40)]
+    read_head = AsyncMock(side_effect=[*heads, asyncio.CancelledError])
+    monkeypatch.setattr(live_terms, "read_head", read_head)
+    monkeypatch.setattr(live_terms, "_POLL_SECONDS", 0)
+    with pytest.raises(asyncio.CancelledError):
+        await live_terms.observe_terms(Mock(election_count=1), terms := {})
+    assert not terms
 
 
 @pytest.mark.parametrize(("election_interval", "expected"), [(10, []), (100, ["t"])])

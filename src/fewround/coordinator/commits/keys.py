@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fewround.coordinator.access.tokens import find_key_owner
 from fewround.protocol.api import CommitRequest, JobStatus
-from fewround.protocol.deliveries import check_delivery_name
+from fewround.protocol.deliveries import DeliveryRecord, check_delivery_name
 from fewround.store.records import DatasetRecord
 
 
@@ -16,20 +16,20 @@ def resolve_key(dataset: DatasetRecord, key: str, owner: str | None) -> str:
     """Return `key`, followed by "@" and any `owner`, and by "~" and a number once it has expired.
 
     A digest replaces a text that is no valid name. A delivery that has `key` itself as its name
-    keeps it, if `owner` has committed it.
+    keeps it, if `owner` has committed it. Another submitter's delivery is skipped as if expired.
     """
-    if (plain := dataset.deliveries.get(key)) and not plain.is_key_expired:
-        summary = dataset.snapshots[plain.snapshot].summary
-        is_own = (summary.submitter, summary.committed_at) == (owner, plain.committed_at)
-        if owner is None or is_own:
-            return key
+
+    def is_usable(name: str) -> bool:
+        delivery = dataset.deliveries[name]
+        return not delivery.is_key_expired and (
+            owner is None or _is_owner(dataset, delivery, owner)
+        )
+
+    if key in dataset.deliveries and is_usable(key):
+        return key
     base = key if owner is None else f"{key}@{owner}"
     names = (_ensure_name(base if number == 1 else f"{base}~{number}") for number in count(1))
-    return next(
-        name
-        for name in names
-        if not (delivery := dataset.deliveries.get(name)) or not delivery.is_key_expired
-    )
+    return next(name for name in names if name not in dataset.deliveries or is_usable(name))
 
 
 def resolve_job_key(dataset: DatasetRecord, job: JobStatus) -> str:
@@ -46,6 +46,14 @@ def resolve_request_key(
     if request.idempotency_key is None:
         return request
     return replace(request, idempotency_key=resolve_key(dataset, request.idempotency_key, owner))
+
+
+def _is_owner(dataset: DatasetRecord, delivery: DeliveryRecord, owner: str) -> bool:
+    """Before format 6, a commit without changes saved no submitter, so anyone may repeat it."""
+    if delivery.submitter is not None:
+        return delivery.submitter == owner
+    summary = dataset.snapshots[delivery.snapshot].summary
+    return summary.committed_at != delivery.committed_at or summary.submitter == owner
 
 
 def _ensure_name(text: str) -> str:

@@ -189,7 +189,7 @@ async def commit_dataset(
         changes.replicas.dataset,
         difference.blocks,
         members,
-        deliveries=records,
+        deliveries=[replace(record, submitter=submitter or "") for record in records],
         schema=change.schema if change and is_typed else None,
         submitter=submitter,
         request_id=request.request_id,

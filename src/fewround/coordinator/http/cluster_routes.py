@@ -11,6 +11,7 @@ from fewround.coordinator.leadership.leader import Access, Leader
 from fewround.protocol.api import ClusterStatus
 from fewround.protocol.responses import HealthStatus, WorkerList
 from fewround.store.audit_lines import audit_write
+from fewround.store.client_requests import get_pending_request
 
 
 def create_cluster_routes() -> list[Route]:
@@ -79,6 +80,9 @@ async def _list_workers(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _confirm_store(request: web.Request, leader: Leader) -> web.Response:
+    # The confirmation is in memory, so no write would check the receipt of a delayed copy.
+    if not leader.is_serving and (write := get_pending_request()) and write.receipt_id:
+        leader.repository.check_unanswered(write.receipt_id)
     with audit_write("store_confirmed", submitter=get_submitter(request).name):
         await leader.accept_confirmation()
     return create_json_response(describe_cluster(request, leader))

@@ -179,8 +179,7 @@ def require_leader(route: Route, access: Access) -> Handler:
             else:
                 response = await route.handler(request, leader)
             if leader.is_serving and (access is Access.CURRENT or route.may_write):
-                is_required = _confirms_decision(request, route, leader)
-                await leader.acknowledgements.wait_for_decisions(is_required)
+                await _wait_for_quorum(request, route, leader)
             if not route.may_write:  # it may have waited for an hour
                 check_reloaded_token()
                 _check_subjects(request, route, leader)
@@ -193,13 +192,16 @@ def require_leader(route: Route, access: Access) -> Handler:
     return handle_request
 
 
-def _confirms_decision(request: web.Request, route: Route, leader: Leader) -> bool:
-    """Return whether the response may answer a write or hand out a result, unlike a listing."""
+async def _wait_for_quorum(request: web.Request, route: Route, leader: Leader) -> None:
+    """A response that may answer a write or hand out a result needs it, unlike a listing."""
     if (job_id := request.match_info.get("job_id")) and not route.has_receipt:
-        return (
-            job_id in leader.repository.jobs and leader.repository.jobs[job_id].status == "complete"
-        )
-    return route.may_write or bool(request.match_info.keys() & {"run_id", "delivery"})
+        await leader.acknowledgements.wait_for_result(job_id)
+        is_required = False
+    elif route.may_write:
+        is_required = route.needs_quorum
+    else:
+        is_required = bool(request.match_info.keys() & {"run_id", "delivery"})
+    await leader.acknowledgements.wait_for_decisions(is_required)
 
 
 async def _handle_write(request: web.Request, route: Route, leader: Leader) -> web.StreamResponse:
@@ -221,8 +223,6 @@ async def _handle_write(request: web.Request, route: Route, leader: Leader) -> w
     receipt_id = None
     if route.has_receipt and (request_id := request.headers.get(REQUEST_ID_HEADER)):
         receipt_id = compute_receipt_id(submitter.name, ascii(request_id), route.method, route.path)
-        if repository.has_receipt(receipt_id):
-            repository.repeat_decision()
     write, revision = ClientRequest(check_write, receipt_id), repository.decision_revision
     try:
         with attribute_writes(write):

@@ -82,8 +82,22 @@ def create_placement_routes() -> list[Route]:
             "Plan the copies that even the workers' load",
             CopyPlan,
         ),
-        Route("PUT", "/v1/workers/{worker}/drain", _drain_worker, "Drain a worker", DrainStatus),
-        Route("DELETE", "/v1/workers/{worker}/drain", _undo_drain, "Undo a drain", DrainStatus),
+        Route(
+            "PUT",
+            "/v1/workers/{worker}/drain",
+            _drain_worker,
+            "Drain a worker",
+            DrainStatus,
+            needs_quorum=False,
+        ),
+        Route(
+            "DELETE",
+            "/v1/workers/{worker}/drain",
+            _undo_drain,
+            "Undo a drain",
+            DrainStatus,
+            needs_quorum=False,
+        ),
         Route(
             "DELETE",
             "/v1/datasets/{name}/workers/{worker}",
@@ -91,6 +105,7 @@ def create_placement_routes() -> list[Route]:
             "End a worker's membership of a dataset",
             DatasetDescription,
             query=("if_silent", "allow_loss"),
+            needs_quorum=False,
         ),
     ]
 

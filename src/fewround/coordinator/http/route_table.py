@@ -85,6 +85,7 @@ class Route:
     # The handler omits the datasets that the token may not access, or its response has none.
     filters_datasets: bool = False
     deduplication: Deduplication = "receipt"  # only of a route that `may_write`
+    needs_quorum: bool = True  # likewise; False if none of its writes `is_decision`
 
     @property
     def pattern(self) -> str:

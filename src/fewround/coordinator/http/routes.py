@@ -53,6 +53,7 @@ def create_client_routes() -> list[Route]:
             max_body_bytes=MAXIMUM_FIT_REQUEST_BYTES,
             role="submit",
             deduplication="request_id",
+            needs_quorum=False,
         ),
         Route(
             "GET",
@@ -158,7 +159,9 @@ async def _submit_job(request: web.Request, leader: Leader) -> web.Response:
             submission.commit, MAXIMUM_REQUEST_BYTES
         ) as commit:
             submission = replace(submission, commit=commit)
-    return create_json_response(await leader.jobs.submit_job(submission, get_submitter(request)))
+    status = await leader.jobs.submit_job(submission, get_submitter(request))
+    await leader.acknowledgements.wait_for_result(status.job_id)  # of a repeated submission
+    return create_json_response(status)
 
 
 async def _list_jobs(request: web.Request, leader: Leader) -> web.Response:

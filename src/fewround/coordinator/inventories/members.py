@@ -16,13 +16,19 @@ class MemberRecorder:
         self._examined: dict[tuple[str, str], Inventory] = {}  # by dataset and worker
 
     def is_candidate(self, name: str, worker: str, inventory: Inventory) -> bool:
-        """Return whether `record_inventory` may make `worker` a member of dataset `name`."""
+        """Return whether `record_inventory` may add `worker` to the dataset's committed members."""
         dataset = self._repository.datasets.get(name)
         return (
             dataset is not None
             and not dataset.shared  # its members are those of the last commit
             and not inventory.is_share  # of a deleted dataset with this name
-            and worker not in dataset.members
+            and (
+                worker not in dataset.members
+                or (
+                    bool(dataset.latest_snapshot)
+                    and worker not in (dataset.committed_members or ())
+                )
+            )
             and worker not in dataset.retired_members
             and self._examined.get((name, worker)) is not inventory
         )
@@ -45,6 +51,9 @@ class MemberRecorder:
             return await asyncio.to_thread(any, map(predicate, keys))
 
         is_holder = await has_block(lambda key: key in blocks)
+        if not is_holder and worker in repository.datasets[name].members:
+            self._examined[name, worker] = inventory
+            return
         has_files = (
             is_holder
             or bool(inventory.temporary_paths)

@@ -50,6 +50,7 @@ class Acknowledgements:
         self._saved_revisions: dict[str, int] = {}  # by worker
         self._request_times: dict[str, float] = {}  # of each unanswered `RevisionRequest`
         self._confirmed_revision = 0
+        self._inherited_revision = repository.decision_revision  # the earlier leaders' last
         self._has_reply = asyncio.Event()
         self._has_disconnection = asyncio.Event()
         self._change_lock = asyncio.Lock()
@@ -89,7 +90,15 @@ class Acknowledgements:
 
         If it does not, raise `ApiError` if that `is_required`, and else return after a short wait.
         """
-        revision = self._repository.decision_revision
+        await self._wait_for_revision(self._repository.decision_revision, is_required)
+
+    async def wait_for_result(self, job_id: str) -> None:
+        """If the job is complete, raise `ApiError` unless a quorum saves that decision."""
+        if (job := self._repository.jobs.get(job_id)) and job.status == "complete":
+            revision = self._repository.get_job_revision(job_id) or self._inherited_revision
+            await self._wait_for_revision(revision, is_required=True)
+
+    async def _wait_for_revision(self, revision: int, is_required: bool) -> None:
         timeout = _RESPONSE_TIMEOUT_SECONDS if is_required else _LISTING_TIMEOUT_SECONDS
         deadline = time.monotonic() + timeout
         with nullcontext() if is_required else suppress(ApiError):
@@ -115,10 +124,15 @@ class Acknowledgements:
                 await _wait_for_event(self._has_reply)
 
     async def reset_quorum(self) -> None:
-        """Let the followers replace a quorum that an operator has declared to be gone."""
+        """Let the followers replace a quorum that an operator has declared to be gone.
+
+        Without any follower, that statement alone confirms the earlier leaders' decisions.
+        """
         async with self._change_lock:
             followers, holders = self._list_followers(), self._find_holders()
-            if followers and not can_confirm_write(self.quorums, followers):
+            if not followers:
+                self._confirmed_revision = max(self._confirmed_revision, self._inherited_revision)
+            elif not can_confirm_write(self.quorums, followers):
                 quorum = create_quorum(holders.workers & followers or followers, holders)
                 await _save_quorums(self._repository, (quorum,))
 
@@ -157,6 +171,7 @@ class Acknowledgements:
         quorums, savers = self.quorums, self._list_savers(revision)
         if can_confirm_write(quorums, savers):
             self._confirmed_revision = revision
+            self._repository.discard_job_revisions(revision)
             return True
         members = frozenset().union(*(quorum.workers for quorum in quorums))
         request, now = RevisionRequest(self._repository.store_revision), time.monotonic()

@@ -38,6 +38,7 @@ from fewround.coordinator.leadership.quorums import list_committed_members
 from fewround.coordinator.leadership.standby import DatasetCaches
 from fewround.coordinator.runs.service import RunService
 from fewround.coordinator.shared.service import SharedDatasets
+from fewround.errors import abbreviate_names
 from fewround.lru import LruCache
 from fewround.placement.zones import has_zones
 from fewround.protocol.api import FINAL_STATES, ClusterStatus, WorkerStatus
@@ -209,6 +210,8 @@ class Leader:
         if self._access < access:
             message = "waiting for a quorum of the workers to confirm that the store is current"
             if self._access is Access.STATUS:
+                if absent := self.acknowledgements.quorums[-1].workers - self._reporting_workers:
+                    message += f"; these have not reported: {abbreviate_names(sorted(absent))}"
                 message += "; if no more will connect, run `fewround store confirm`"
             raise ApiError("starting", message)
 

@@ -21,20 +21,23 @@ async def observe_terms(store: Store, live_terms: dict[str, StoreRevision]) -> N
 
     After a gap in its reads it forgets them, because the store may have been replaced meanwhile.
     """
-    first_head, poll_count, election_count, read_at = None, 0, 0, time.monotonic()
+    highest_revision, poll_count, election_count, read_at = 0, 0, 0, time.monotonic()
     while True:
         head = None
         with suppress(StoreError):
             head = await read_head(store)
         if time.monotonic() - read_at > _MAXIMUM_GAP_SECONDS:
             live_terms.clear()
-            first_head, poll_count = None, 0
+            highest_revision, poll_count = 0, 0
         if head:
             poll_count = poll_count + 1 if store.election_count == election_count else 1
-            first_head, election_count = first_head or head, store.election_count
-            read_at = time.monotonic()
+            election_count, read_at = store.election_count, time.monotonic()
+            has_advanced = 0 < highest_revision < head.revision
+            highest_revision = max(highest_revision, head.revision)
             known = live_terms.get(head.term_id)
-            is_live = head != first_head or poll_count > _LIVE_POLL_COUNT
-            if is_live and (not known or known.revision < head.revision):  # an old image is lower
+            is_live = head.revision == highest_revision and (  # an old image is lower
+                has_advanced or poll_count > _LIVE_POLL_COUNT
+            )
+            if is_live and (not known or known.revision < head.revision):
                 live_terms[head.term_id] = get_revision(head)
         await asyncio.sleep(_POLL_SECONDS)

@@ -51,8 +51,7 @@ def create_quorum(workers: Set[str], holders: Holders) -> Quorum:
     It never needs the largest of several zones.
     """
     write_count = min(math.ceil(len(workers) / 2), len(workers) // holders.replica_count or 1)
-    zone_sizes = Counter(filter(None, map(holders.zones.get, workers))).values()
-    remaining_count = len(workers) - max(zone_sizes, default=0)
+    remaining_count = _count_outside_largest_zone(workers, holders.zones)
     return Quorum(frozenset(workers), min(write_count, remaining_count or write_count))
 
 
@@ -80,10 +79,22 @@ def plan_quorum(present: Quorum, holders: Holders, followers: Set[str]) -> Quoru
     workers = following | (present.workers & holders.workers) or holders.workers
     is_reduced = len(following) <= _SHRINK_SHARE * len(workers)
     if len(following) >= _MINIMUM_SIZE and (
-        is_reduced or not can_confirm_store([present], followers)
+        is_reduced
+        or not can_confirm_store([present], followers)
+        or _depends_on_zone(workers - holders.draining_workers, holders, following)
     ):
         workers = following
     if len(staying := workers - holders.draining_workers) >= _MINIMUM_SIZE:
         workers = staying
     planned = create_quorum(workers, holders)
     return planned if can_confirm_write((present, planned), followers) else present
+
+
+def _depends_on_zone(workers: Set[str], holders: Holders, following: Set[str]) -> bool:
+    """Return whether a quorum of `workers` needs the largest of the zones of `following`."""
+    remaining_count = _count_outside_largest_zone(following, holders.zones)
+    return 0 < remaining_count < create_quorum(workers, holders).write_count
+
+
+def _count_outside_largest_zone(workers: Set[str], zones: Zones) -> int:
+    return len(workers) - max(Counter(filter(None, map(zones.get, workers))).values(), default=0)

@@ -1,0 +1,8 @@
+# The owner of a commit's key was not recorded
+
+- **Found by:** an independent tester (a model): `upgrade_forgets_key_of_unchanged_commit`, `delivery_name_captures_anothers_key`.
+- **Showed:** After the upgrade, a named token's key of an unchanged commit committed later files. A delivery that bob named `night-2@alice` answered alice's first commit with the key `night-2`.
+- **Cause:** The owner was inferred from the snapshot's summary, and only for the plain name.
+- **Fix:** `DeliveryRecord.submitter` is saved, and a key skips another submitter's delivery. An unchanged commit of format 5 has no known owner, and answers its plain key as it did in 0.6.0.
+- **Cost:** One stored field. Still open: the key of an administrator or of a run has no owner, so any delivery of that name answers it. An unchanged commit of format 4 counts as that of its snapshot's submitter.
+- **Test:** `tests/compatibility/test_commits.py`.
