@@ -46,7 +46,21 @@ Only the graph's cost is beyond the noise, because each of about 23 further tria
 the further starts never found a higher maximum. So they now run only beside a shrunk or smooth dense term, where the wrong maxima were. None of the
 four cases has one. A graph beside such a term still pays that cost.
 
+## The bits of the cross products
+
+Eight Poisson models had 60 postcodes in 6 districts, 40 vehicles in 8 makes and about 2.4 billion claims. The table compares them with their dense forms.
+
+| Bits beyond the base, at an inflation I | Worst error of a standard error | Most rounds |
+|---|---|---|
+| Those of √I | 15% | 79 |
+| Five more in the first products of every fit | 0.1% | 10 |
+| Those of the larger of √I and I / 64 (chosen, since it adds none below I = 4,096) | 0.2%, and 0.1% with ten times the claims | 10 |
+
 ## What remains
+
+Two factors compare maxima at the other factor's present effects. In one model of 600 rows, that preferred a maximum whose restricted log likelihood is 0.5 lower.
+A comparison needs the exact determinant. In one Tweedie model of 600 rows, the dense form gives a factor 1.25 degrees of freedom at a lower dispersion, and the wide form gives it none.
+The exact gradient confirms the wide form's strength, so the strength and the dispersion appear to have two joint solutions. Both models are tests that are expected to fail.
 
 The sum of a shrunk wide term's levels is aliased with the intercept. At a strength of 1e-4, which uncentred slopes by a parent need, the proof's rounding
 term fails between 10 and 100 million claims, and the fit is refused. A constraint like that of `mrf`, with the variance of the mean added afterwards, would remove it.

@@ -1,5 +1,7 @@
 """A wide fit finds the strengths of the same model without a wide factor, and refits to itself."""
 
+from pathlib import Path
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -18,6 +20,7 @@ from tests.support.nested_models import (
 from tests.support.rows import create_source
 
 TRENDS = "C(district, credibility=auto):year"
+SEVERAL_MAXIMA_DIRECTORY = Path(__file__).parents[2] / "fixtures" / "several-maxima"
 
 
 def check_wide_form(model):
@@ -93,3 +96,79 @@ def test_two_factors_beside_smooth_terms_converge():
     rows["claims"] = generator.poisson(rates)
     model = create_nested_model(rows, "claims", "s(age) + s(power) + ti(age, power)", True)
     assert fewround.fit(rows, model.wide_formula).result.manifest.diagnostics.round_count < 30
+
+
+def draw_crossed_counts(seed, mean_years, parent_deviation=0.0):
+    generator = np.random.default_rng(seed)
+    rows = pd.DataFrame(generator.integers(0, [60, 40], (3000, 2)), columns=["postcode", "vehicle"])
+    rows = rows.assign(district=rows.postcode // 10, make=rows.vehicle // 5)
+    years = mean_years * generator.lognormal(0, 1, len(rows))
+    effects = generator.normal(0, 0.3, 60)[rows.postcode]
+    effects += generator.normal(0, 0.1, 40)[rows.vehicle]
+    effects += parent_deviation * (rows.district % 2 + rows.make % 2)
+    return rows.assign(years=years, claims=generator.poisson(years * np.exp(effects)))
+
+
+def create_crossed_model(rows, terms="1"):
+    model = create_nested_model(rows, "claims", terms, is_crossed=True)
+    return model._replace(options={"exposure": "years"})
+
+
+@pytest.mark.parametrize("seed", [0, 1, 7])
+def test_flat_parents_have_one_result_with_billions_of_claims(seed):
+    wide = check_wide_form(create_crossed_model(draw_crossed_counts(seed, 4e5)))
+    assert wide.result.manifest.diagnostics.round_count <= 15
+
+
+@pytest.mark.parametrize("mean_years", [1, 4e5])
+def test_parent_that_a_fixed_term_determines_has_one_result(mean_years):
+    rows = draw_crossed_counts(0, mean_years)
+    check_wide_form(create_crossed_model(rows.assign(area=rows.district), "C(area)"))
+
+
+def state_strength(model, factor, strength):
+    wide, dense = (
+        formula.replace(f"{factor}, credibility=auto", f"{factor}, credibility={strength}")
+        for formula in (model.wide_formula, model.dense_formula)
+    )
+    return model._replace(wide_formula=wide, dense_formula=dense)
+
+
+def test_refit_raises_a_variance_from_zero():
+    models = (create_crossed_model(draw_crossed_counts(0, 4e6, x)) for x in (0.0, 0.08))
+    earlier, later = (
+        state_strength(state_strength(model, "postcode", 10), "vehicle", 90) for model in models
+    )
+    start = fewround.fit(earlier.rows, earlier.wide_formula, **earlier.options)
+    refit = refit_on_sources(start, [create_source(later.rows)])
+    dense = fewround.fit(later.rows, later.dense_formula, **later.options)
+    assert measure_drift(refit, dense) < 0.05
+
+
+def test_initial_strength_below_its_lower_limit_moves():
+    check_wide_form(draw_nested_model(3049))
+
+
+def measure_fixture_drift(file_name, response, terms, **options):
+    rows = pd.read_csv(SEVERAL_MAXIMA_DIRECTORY / file_name)
+    model = state_strength(create_nested_model(rows, response, terms, True), "postcode", 20)
+    formulas = model.wide_formula, model.dense_formula
+    return measure_drift(*(fewround.fit(rows, formula, **options) for formula in formulas))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="maxima are compared at the other factor's effects"
+)
+def test_two_factors_choose_the_higher_of_two_close_maxima():
+    assert (
+        measure_fixture_drift("counts.csv", "claims", f"year + {TRENDS}", exposure="years") < 0.05
+    )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the strength and the dispersion have two solutions"
+)
+def test_two_factors_choose_the_dispersion_of_the_dense_form():
+    options = {"family": "tweedie", "power": 1.4, "weights": "weight"}
+    terms = "C(brand, credibility=auto) * bs(age, df=4)"
+    assert measure_fixture_drift("costs.csv", "cost", terms, **options) < 0.05

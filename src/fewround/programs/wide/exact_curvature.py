@@ -23,6 +23,7 @@ from fewround.protocol.exchange import Steps
 PRECISION_BITS = 19  # of a product, after the elimination of the dense parameters
 
 _ITERATION_LIMIT = 500
+_PENALTY_ERROR_SHARE = 2**-6  # measured; see journal/stationary-strengths.md
 
 # Its arguments are the completion's solutions for the residuals, their products with the residuals,
 # and the longest step so far, or 0. That estimates by what factor such a solution is too short.
@@ -142,9 +143,14 @@ class ExactCurvature:
         return extended
 
     def _multiply_cross(self, index: int, rows: FloatArray, bits: int) -> Steps[FloatArray]:
-        """The elimination amplifies rounding errors, so the reply has more than `bits`."""
+        """The elimination amplifies rounding errors, so the reply has more than `bits`.
+
+        Most errors grow with the root of the inflation. Those in the directions that only the
+        penalty determines start far smaller, but grow with the inflation itself.
+        """
         inflation = max(part.level_inflation for part in self.one_way.parts)
-        bits = min(bits + math.ceil(math.log2(max(inflation, 1.0)) / 2), FULL_MANTISSA_BITS)
+        gain = max(math.sqrt(max(inflation, 1.0)), _PENALTY_ERROR_SHARE * inflation)
+        bits = min(bits + math.ceil(math.log2(gain)), FULL_MANTISSA_BITS)
         return multiply_cross_table(self.objective.structure, self.information, index, rows, bits)
 
 

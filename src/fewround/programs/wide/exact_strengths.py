@@ -15,6 +15,7 @@ from fewround.programs.wide.probes import INITIAL_PAIR_COUNT, Probes
 from fewround.programs.wide.strengths import (
     LinearModel,
     differentiate_criterion,
+    estimate_trace_rounding,
     list_log_limits,
     multiply_each_penalty,
 )
@@ -28,6 +29,8 @@ _SETTLED_DECREASE = 1e-4
 _LOG_STEP_LIMIT = 3.0
 _SAMPLING_SHARE = 0.3  # of a step: the standard deviation that probes may add
 _NEGLIGIBLE_DECREASE = 1e-8  # of the criterion, which is flat near a variance of 0
+_RISING_GRADIENT_SHARE = 0.01  # of a term's square; beyond it, even a variance near 0 must rise
+_LIMIT_LOG_DISTANCE = 1.0  # a strength this near its upper limit has no variance
 _MAXIMUM_GAIN, _MAXIMUM_LOG_STEP = 10.0, 0.5  # of the dispersion's response to a step
 _DIFFERENCE_STEP = 1e-3
 
@@ -89,8 +92,18 @@ class _Equations:
         parts = multiply_each_penalty(objective, point)
         self._squares, overlaps = point @ parts, overlaps + objective.compute_alias_overlaps(parts)
         self._overlaps = (overlaps + overlaps.T) / 2
-        limits = list_log_limits(objective, probes.curvature.information).T
-        changes = np.clip(limits - np.log(objective.strengths), -_LOG_STEP_LIMIT, _LOG_STEP_LIMIT)
+        information = probes.curvature.information
+        limits = list_log_limits(objective, information).T - np.log(objective.strengths)
+        figures = model.describe_fit(probes.completed_posterior, point)
+        self._scaled_squares = self._squares / estimate_dispersion(objective.dense, figures)
+        # The criterion does not depend on a term that fixed terms determine, and its derivatives
+        # are rounding errors. As in a dense fit, such a term gets no variance.
+        is_flat = self._scaled_squares < estimate_trace_rounding(objective, information)
+        is_flat &= probes.mark_weak_terms() & objective.is_estimated & ~objective.is_smooth
+        self._flat_changes = limits[1] * (is_flat & (limits[1] > _LIMIT_LOG_DISTANCE))
+        # Each range includes 0, so that a strength beyond its limits is not fixed.
+        lower, upper = np.clip(limits, -_LOG_STEP_LIMIT, _LOG_STEP_LIMIT) * ~is_flat
+        changes = np.array([np.minimum(lower, 0), np.maximum(upper, 0)])
         self._scoring = FisherScoring(objective, point, self._squares, overlaps, changes)
 
     def find_changes(self, pair_count: int, tolerance: float) -> Steps[FloatArray]:
@@ -105,10 +118,12 @@ class _Equations:
             deviations = np.linalg.norm(
                 [self._compute_changes(item)[0] - changes for item in np.diag(errors)], axis=0
             )
-            is_moved = _is_material(changes, gradient, tolerance)
+            is_rising = gradient > _RISING_GRADIENT_SHARE * self._scaled_squares
+            is_moved = bool((is_rising & (changes < -tolerance)).any())
+            is_moved |= _is_material(changes, gradient, tolerance)
             limit = max(_SAMPLING_SHARE * np.abs(changes).max() * is_moved, tolerance / 2)
             if not _is_material(deviations, errors, limit):
-                return changes * is_moved
+                return np.asarray(changes * is_moved + self._flat_changes)
             pair_count = 2 * self._probes.pair_count
 
     def _compute_changes(self, trace_errors: FloatArray | float) -> tuple[FloatArray, FloatArray]:

@@ -16,6 +16,7 @@ from dataclasses import replace
 import numpy as np
 from scipy.special import stdtrit
 
+from fewround.model.design.penalty import Mask
 from fewround.model.design.wide_terms import IndexArray
 from fewround.model.matrices import Decomposition
 from fewround.programs.wide.accuracy import Variances, compute_variances
@@ -40,6 +41,8 @@ _STRENGTH_TOLERANCE, _MINIMUM_TRACE_TOLERANCE = 5e-4, 1e-7  # of the errors that
 _SOLUTION_TOLERANCE = 3e-3  # for one parameter
 # The errors of a probe's first two products only perturb it. Most large fits need no others.
 _ROUNDED_PAIR_COUNT, _FIRST_PRECISION_BITS = 32, 7
+_WEAK_DEGREES_OF_FREEDOM = 1e-3
+_SIGNIFICANT_CORRECTION = 3.0  # of a weak term's trace, in standard errors
 
 
 class Probes:
@@ -64,6 +67,10 @@ class Probes:
     def pair_count(self) -> int:
         return len(self._traces)
 
+    @property
+    def completed_posterior(self) -> Posterior:
+        return self._posterior
+
     def draw_pairs(self, pair_count: int) -> Steps[None]:
         """Add pairs until there are `pair_count`, or all."""
         for probes in self._basis.iterate_batches(self.pair_count, pair_count, self._batch_size):
@@ -71,12 +78,30 @@ class Probes:
 
     def correct_posterior(self) -> Posterior:
         dense = self._sums[: self._structure.dense_count] / self.pair_count
-        return replace(self._posterior, corrections=(dense, self._traces.mean(axis=0)))
+        traces = self._traces.mean(axis=0) * self._mark_corrected_traces()
+        return replace(self._posterior, corrections=(dense, traces))
 
     def estimate_trace_errors(self) -> FloatArray:
         """Return the standard deviation of each trace of `correct_posterior`."""
-        share = self._get_variance_share(self.pair_count)
+        share = self._get_variance_share(self.pair_count) * self._mark_corrected_traces()
         return np.asarray(np.sqrt(share * self._traces.var(axis=0, ddof=1)))
+
+    def mark_weak_terms(self) -> Mask:
+        """Return whether each strength leaves almost no degrees of freedom in the completion."""
+        return self._posterior.objective.ranks - self._posterior.traces < _WEAK_DEGREES_OF_FREEDOM
+
+    def _mark_corrected_traces(self) -> Mask:
+        """Return whether the samples correct each trace of the completion.
+
+        In the smaller block, a weak term's noise falls only with the root of its degrees of
+        freedom, so it can exceed them. It includes rounding errors, which remain after all pairs.
+        """
+        errors = self._traces.std(axis=0, ddof=1) / math.sqrt(self.pair_count)
+        is_noise = np.abs(self._traces.mean(axis=0)) <= _SIGNIFICANT_CORRECTION * errors
+        objective, block = self._posterior.objective, self._structure.blocks[self.curvature.index]
+        is_sampled = objective.mark_estimated_strengths(block)
+        is_sampled[: len(objective.dense_groups)] = False
+        return np.asarray(~(is_noise & is_sampled & self.mark_weak_terms()))
 
     def compute_variances(self) -> Steps[Variances]:
         """Add pairs while that is cheaper than solving for the variances that are not accurate."""

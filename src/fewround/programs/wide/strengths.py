@@ -37,6 +37,7 @@ _ALTERNATION_LIMIT = 20
 _MAXIMUM_GAIN, _MAXIMUM_LOG_STEP = 5.0, 0.5  # of one extrapolation of the log dispersion
 _MINIMUM_LOG_STEP = 0.5  # of strengths toward a maximum at which the model is not valid
 _LOG_DISPERSION_TOLERANCE = 1e-3
+_TRACE_ROUNDING = 1e-14  # relative, at a strength far above the information
 
 
 @dataclass(frozen=True)
@@ -297,6 +298,12 @@ def list_log_limits(objective: WideObjective, information: Information) -> Float
         factor = 1 if prior.centered is None else math.sqrt(len(item.design_indices))
         ranges.append((_STRENGTH_RANGE[0], _STRENGTH_RANGE[1] * factor))
     return np.asarray(np.log(ranges) + _average_information(objective, information)[:, None])
+
+
+def estimate_trace_rounding(objective: WideObjective, information: Information) -> FloatArray:
+    """Return the rounding error of each trace, which grows with the information per strength."""
+    ratios = np.exp(_average_information(objective, information)) / objective.strengths
+    return np.asarray(_TRACE_ROUNDING * objective.ranks * (1 + ratios))
 
 
 def _average_information(
