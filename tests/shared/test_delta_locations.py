@@ -4,13 +4,18 @@ import json
 
 import pyarrow as pa
 import pytest
-from deltalake import DeltaTable, write_deltalake
+from deltalake import DeltaTable, Schema, write_deltalake
+from deltalake.transaction import AddAction, create_table_with_add_actions
 
 from fewround import RefusalError
+from fewround.locations.storage import Storage
+from fewround.protocol.shares import ListingQuery
+from fewround.shared.listings import Lister
 from tests.support.shared_clusters import (
     FORMULA,
     check_fit,
     create_rows,
+    encode_parquet,
     erase_workers,
     get_obstacle,
 )
@@ -184,3 +189,41 @@ def test_similar_partition_values_of_a_table_are_distinct(cluster, store, name):
     cluster.client.create_dataset(name, location=location, key=["policy_id"])
     cluster.client.commit_dataset(name)
     check_fit(cluster, name, rows, f"{FORMULA} + C(code)")
+
+
+def test_a_file_that_is_added_again_is_read_again(cluster, root, name):
+    directory, rows = root / "mount" / name, create_rows(0)
+    path, schema = directory / "january.parquet", Schema.from_arrow(rows.schema)
+
+    def write_file(rows, modification_time):
+        size = path.write_bytes(encode_parquet(rows, compression="none", use_dictionary=False))
+        statistics = json.dumps({"numRecords": len(rows)})
+        return AddAction(path.name, size, {}, modification_time, True, statistics)
+
+    directory.mkdir(parents=True)
+    create_table_with_add_actions(str(directory), schema, [first := write_file(rows, 1000)])
+    cluster.client.create_dataset(name, location=directory.as_uri())
+    cluster.client.commit_dataset(name)
+    DeltaTable(directory).delete()
+    corrected = rows.set_column(5, "claims", pa.array(2 * rows["claims"].to_numpy()))
+    second = write_file(corrected, 2000)
+    assert second.size == first.size
+    DeltaTable(directory).create_write_transaction([second], "append", schema)
+    cluster.client.commit_dataset(name)
+    check_fit(cluster, name, read_delta_rows(DeltaTable(directory)))
+
+
+def test_a_checkpoint_and_a_restore_keep_the_sources(tmp_path):
+    directory = tmp_path / "claims"
+    write_deltalake(directory, create_rows(0))
+    lister = Lister(Storage([directory.as_uri()]), tmp_path / "state")
+    query, table = ListingQuery(directory.as_uri(), ""), DeltaTable(directory)
+    expected = lister.list_location("rows", query).sources
+    table.create_checkpoint()
+    assert lister.list_location("rows", query).sources == expected
+    table.delete()
+    table.create_checkpoint()
+    table.restore(0)
+    assert lister.list_location("rows", query).sources == expected
+    table.create_checkpoint()
+    assert lister.list_location("rows", query).sources == expected

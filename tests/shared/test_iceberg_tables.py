@@ -427,3 +427,19 @@ def test_format_version_3_gives_a_new_column_its_initial_default(cluster, store,
     store.write_object(table.metadata_location, json.dumps(metadata).encode())
     cluster.client.commit_dataset(name)
     check_fit(cluster, name, rows, where="factor == 2.5")
+
+
+def test_an_ancestry_in_kept_metadata_files_is_no_conflict(catalog, store, tmp_path):
+    properties = {"write.metadata.previous-versions-max": "2"}  # 100 by default
+    table = catalog.create_table("motor.kept", create_rows(0).schema, properties=properties)
+    lister = Lister(Storage(["s3://lake"]), tmp_path)
+    table.append(create_rows(0))
+    committed = lister.list_location("rows", ListingQuery(table.metadata_location, "")).table
+    for month in (1, 2):
+        table.append(create_rows(month))
+    expired_ids = [snapshot.snapshot_id for snapshot in table.snapshots()[:-1]]
+    table.maintenance.expire_snapshots().by_ids(expired_ids).commit()
+    for month in (3, 4, 5):
+        table.append(create_rows(month))
+    query = ListingQuery(table.metadata_location, "", None, committed)
+    assert not lister.list_location("rows", query).rollback_cause

@@ -14,6 +14,7 @@ from fewround.locations.storage import Storage
 from fewround.protocol.shares import ListingQuery, ShareItem, unpack_sources
 from fewround.protocol.sources import Source
 from fewround.shared import loading
+from fewround.shared.iceberg_io import GuardedFileIO, MetadataLoader
 from fewround.shared.scanner import SharedScanner
 from tests.support.blocks import expand_column
 from tests.support.cluster import wait_until
@@ -199,3 +200,23 @@ def test_a_worker_without_the_store_gives_up_all_files_without_a_copy(store, tmp
     wait_until(lambda: not scanner.list_files())
     store.proxy.reset()
     wait_until(lambda: len(scanner.list_files()) == 3)
+
+
+@pytest.mark.parametrize(
+    "read_file",
+    [
+        lambda storage, uri: loading.read_position_deletes(storage, uri, 1),
+        lambda storage, uri: MetadataLoader(storage).load_file(uri),
+        lambda storage, uri: GuardedFileIO(MetadataLoader(storage)._properties).new_input(uri),
+    ],
+    ids=["position_deletes", "metadata_file", "catalog_metadata_file"],
+)
+def test_a_truncated_response_without_a_listed_size_is_transient(store, read_file):
+    content = encode_parquet(pa.table({"file_path": ["s3://lake/a.parquet"], "pos": [0]}))
+    store.write_object(uri := "s3://lake/truncated/deletes.parquet", content)
+    etag = store.client.head_object(Bucket="lake", Key="truncated/deletes.parquet")["ETag"]
+    response = 200, {"ETag": etag}, content[: len(content) // 2]
+    store.proxy.fault = lambda method, _: response if method == "GET" else None
+    with pytest.raises(StorageError) as error:
+        read_file(Storage(["s3://lake"]), uri)
+    assert error.value.cause == "unavailable"

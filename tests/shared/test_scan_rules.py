@@ -1,6 +1,7 @@
 """A worker's disk, a shared file system and S3 select the same files of the same directory."""
 
 import pytest
+from deltalake import Field, Schema, convert_to_deltalake
 
 from fewround.blocks.scanning.scanner import scan_directory
 from fewround.locations.objects import StorageError
@@ -120,3 +121,15 @@ def test_only_a_visible_link_to_an_ancestor_is_refused(store, kind, uri, tmp_pat
 def test_a_single_file_is_no_location(store, kind, uri, tmp_path):
     write_paths(store, uri, ["a"])
     assert "a directory" in list_paths(kind, f"{uri}/a", tmp_path)
+
+
+def test_a_parent_that_becomes_a_table_is_refused(store, tmp_path):
+    directory = tmp_path / "claims"
+    write_paths(store, directory.as_uri(), ["year=2030/part.parquet"])
+    lister = Lister(Storage([tmp_path.as_uri()]), tmp_path / "state")
+    query = ListingQuery(f"{directory.as_uri()}/year=2030", "")
+    lister.list_location("rows", query)
+    partitions = Schema([Field("year", "long")])
+    convert_to_deltalake(directory, partition_by=partitions, partition_strategy="hive")
+    with pytest.raises(StorageError, match="part of a Delta table"):
+        lister.list_location("rows", query)

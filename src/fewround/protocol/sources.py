@@ -74,6 +74,7 @@ class Source(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False)
     deletions: tuple[Deletion, ...] = ()
     stored_row_count: int | None = None  # with the deleted rows, if the metadata states it
     # Iceberg's sequence number, or in format 1 the id of the snapshot that has added the file.
+    # In a Delta table, the add action's `modificationTime`.
     sequence: int = 0
 
     @property

@@ -153,6 +153,7 @@ class DeltaTableReader:
                     partitions=get_logical_partitions(file.partitions, log.metadata),
                     deletions=(self._locate_vector(file.deletion),) if file.deletion else (),
                     stored_row_count=file.stored_row_count,
+                    sequence=file.modification_time,
                 )
                 for path, file in log.live_files.items()
             ]

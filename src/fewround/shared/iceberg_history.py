@@ -82,14 +82,22 @@ def _has_ancestor(
 
 
 def _iterate_metadata(metadata: TableMetadata, loader: MetadataLoader) -> Iterator[TableMetadata]:
-    """Yield `metadata`, and then the earlier files that it lists and that exist, latest first."""
+    """Yield `metadata`, and then the earlier files that exist, latest first.
+
+    A `metadata_log` has a maximum length, so that of the oldest file read continues it.
+    """
     yield metadata
-    for entry in reversed(metadata.metadata_log):
-        try:
-            yield loader.load_file(entry.metadata_file)
-        except StorageError as error:
-            if error.cause not in PERMANENT_CAUSES:
-                raise
+    visited_uris = set[str]()
+    while entries := [x for x in metadata.metadata_log if x.metadata_file not in visited_uris]:
+        for entry in reversed(entries):
+            visited_uris.add(entry.metadata_file)
+            try:
+                metadata = loader.load_file(entry.metadata_file)
+            except StorageError as error:
+                if error.cause not in PERMANENT_CAUSES:
+                    raise
+            else:
+                yield metadata
 
 
 def _get_order(snapshot: Snapshot) -> tuple[int, int]:

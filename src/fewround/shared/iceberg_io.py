@@ -55,7 +55,8 @@ class GuardedFileIO(FileIO):
         self._storage = Storage(json.loads(properties[_LOCATIONS_PROPERTY]))
 
     def new_input(self, location: str) -> LoadedFile:
-        return LoadedFile(location, self._storage.read_bytes(location))
+        size = self._storage.get_info(location).size
+        return LoadedFile(location, self._storage.read_bytes(location, size=size))
 
     def new_output(self, location: str) -> NoReturn:
         raise PermissionError("a worker does not write to a table")
@@ -123,7 +124,7 @@ class MetadataLoader:
         self._catalogs: dict[str, Catalog] = {}
 
     def load_file(self, uri: str) -> TableMetadata:
-        content = self._storage.read_bytes(uri)
+        content = self._storage.read_bytes(uri, size=self._storage.get_info(uri).size)
         # pyiceberg chooses the codec by one of the two suffixes that writers use.
         name = "v.gz.metadata.json" if content.startswith(b"\x1f\x8b") else "v.metadata.json"
         try:

@@ -46,7 +46,7 @@ class Lister:
             found = find_plain_files(self._storage, uri)
             digest = xxhash.xxh3_128_digest(repr(found).encode())
             if dataset not in self._plain_listings or self._plain_listings[dataset][0] != digest:
-                self._plain_listings[dataset] = digest, create_plain_listing(self._storage, found)
+                self._plain_listings[dataset] = digest, create_plain_listing(found)
             return self._plain_listings[dataset][1]
 
     def remove_metadata(self, dataset: str) -> None:

@@ -57,7 +57,7 @@ class PositionDeletes:
 
 def read_position_deletes(storage: Storage, uri: str, row_count: int | None) -> pa.Table:
     """Raise `ValueError` unless the file has `row_count` paths and positions."""
-    content = pa.BufferReader(storage.read_bytes(uri))
+    content = pa.BufferReader(storage.read_bytes(uri, size=storage.get_info(uri).size))
     try:
         file = pq.ParquetFile(content, read_dictionary=["file_path"])
         table = file.read(_POSITION_COLUMNS, use_threads=False)

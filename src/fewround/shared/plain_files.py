@@ -66,13 +66,13 @@ def find_plain_files(storage: Storage, uri: str) -> PlainFiles:
             if is_hive_transaction(name):
                 raise _create_table_error(parent, "a transactional Hive")
             pending.append((f"{parent}/{name}", name in directory.links, targets))
+    if not (found.objects or found.temporary_paths or found.job_marker_paths):
+        raise _describe_empty_location(storage, uri)
+    _check_parents(storage, [(uri, uri), *found.link_targets.items()])
     return found
 
 
-def create_plain_listing(storage: Storage, found: PlainFiles) -> Listing:
-    if not (found.objects or found.temporary_paths or found.job_marker_paths):
-        raise _describe_empty_location(storage, found.uri)
-    _check_parents(storage, [(found.uri, found.uri), *found.link_targets.items()])
+def create_plain_listing(found: PlainFiles) -> Listing:
     path_start, sources, problems = len(found.uri) + 1, [], []
     for info in found.objects:
         path = info.uri[path_start:]

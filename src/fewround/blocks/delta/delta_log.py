@@ -59,6 +59,7 @@ class LiveFile(NamedTuple):
     size: int
     deletion: Deletion | None = None  # its `uri` may be relative to the table
     stored_row_count: int | None = None
+    modification_time: int = 0  # of its add action, in milliseconds
 
 
 class RemovedFile(NamedTuple):
@@ -294,7 +295,7 @@ def _read_version(
     decimals = {(name, f"{value:f}") for name, value in items if isinstance(value, Decimal)}
     columns = (
         actions[name].to_pylist() if name in actions.column_names else [None] * len(actions)
-        for name in ("path", "size_bytes", "deletion_vector", "num_records")
+        for name in ("path", "size_bytes", "deletion_vector", "num_records", "modification_time")
     )
     live_files = {
         _decode_path(uri): LiveFile(
@@ -302,8 +303,11 @@ def _read_version(
             size,
             vector and describe_delta_vector(vector),
             row_count,
+            modification_time or 0,
         )
-        for uri, size, vector, row_count, row in zip(*columns, values, strict=True)
+        for uri, size, vector, row_count, modification_time, row in zip(
+            *columns, values, strict=True
+        )
     }
     if len(live_files) < len(actions) and any(file.deletion for file in live_files.values()):
         raise ValueError("a file is live with two deletion vectors")
