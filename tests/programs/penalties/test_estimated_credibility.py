@@ -138,3 +138,21 @@ def test_gaussian_fit_of_few_rows_has_the_maximum_of_its_wide_form(seed):
     )
     assert measure_drift(wide, dense) < 0.05
     assert measure_drift(dense, refit_on_sources(dense, [create_source(rows)])) < 0.02
+
+
+@pytest.mark.parametrize("seed", [3, 10])
+def test_redundant_term_gets_no_variance_with_billions_of_claims(seed):
+    generator = np.random.default_rng(seed)
+    rows = pd.DataFrame(generator.integers(0, [60, 40], (3000, 2)), columns=["postcode", "vehicle"])
+    rows = rows.assign(
+        district=rows.postcode // 10, area=rows.postcode // 10, make=rows.vehicle // 5
+    )
+    rows["years"] = 4e5 * generator.lognormal(0, 1, len(rows))
+    effect = sum(
+        generator.normal(0, x, n)[rows[name]]
+        for name, x, n in [("postcode", 0.3, 60), ("vehicle", 0.1, 40)]
+    )
+    rows["claims"] = generator.poisson(rows.years * np.exp(effect))
+    formula = create_nested_model(rows, "claims", "C(area)", is_crossed=True).dense_formula
+    district = fewround.fit(rows, formula, exposure="years").result.penalty.credibility[1]
+    assert district.effective_degrees_of_freedom < 0.01

@@ -22,6 +22,8 @@ from fewround.protocol.aggregate import FloatArray
 # its strength, and one that shrinks almost nothing. An uncentred slope has far less information.
 _STRENGTH_RANGE, _WEAK_STRENGTH = (1e-19, 1e5), 1e-13
 _REFINEMENT_COUNT = 2
+# In one round. Far below its information, the criterion of a redundant term is rounding error.
+_MAXIMUM_LOG_DECREASE = 32.0
 
 
 class MarginalLikelihood(StrengthSearch):
@@ -59,8 +61,9 @@ class MarginalLikelihood(StrengthSearch):
         centers, radii = np.transpose(
             [(math.log(g.strength), g.log_change_limit) for g in previous.groups if g.is_estimated]
         )
+        lowest = centers - np.minimum(radii, _MAXIMUM_LOG_DECREASE)
         lower, upper, weak = (
-            np.clip(means + math.log(share), centers - radii, centers + radii)
+            np.clip(means + math.log(share), lowest, centers + radii)
             for share in (*_STRENGTH_RANGE, _WEAK_STRENGTH)
         )
         super().__init__(lower, upper, (self._weights * self._is_counted).any(axis=1))
