@@ -198,6 +198,7 @@ These decide nothing, and hold for the release that they examined.
 - [Review of the tests that changed for 0.5.0](changed-tests-0.5.0.md)
 - [The fault tests that release 0.6.0 changed](changed-tests-0.6.0.md)
 - [Existing tests whose expectations changed in 0.7.0](changed-tests-0.7.0.md)
+- [Testers' scripts that release 0.7.0 outdates](outdated-scripts-0.7.0.md)
 - [Failure scripts that release 0.6.0 outdates](outdated-scripts.md)
 - [The measurements of each release](release-measurements.md)
 - [Forty billion rows on 800 machines](full-size-run.md)
