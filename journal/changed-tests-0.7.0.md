@@ -12,6 +12,7 @@ A test may change only as far as a changed rule requires. Each entry names the t
 
 ## Fits
 
+- `test_column_scales.py` expects that a file with an outlier is read again. Its earlier cases still require that none is.
 - `kernels/test_segment_sums.py`: `test_an_overflow_is_not_finite` is now `test_an_overflow_is_left_to_the_files_if_rows_were_subtracted`. A difference that is not finite
   must fail its test, so that the files decide. The test still requires a gradient that is not finite where nothing was subtracted.
 - `programs/refit/test_delivery_parts.py`, `test_shared_exchanges_give_the_figures_of_separate_ones`: every new file now joins the pass of the parts, so the constant that
@@ -42,6 +43,7 @@ A test may change only as far as a changed rule requires. Each entry names the t
 
 - `test_thirty_nights.py` (*fault*) pauses the workers after it has seen the run's job, so the run can end first. That failed the test once on a loaded machine, without a fault of the product.
   It still kills the leader on night 24, and still requires a kill before a run's publication. If that kill was too late, it adds one on nights 25, 28 and 29 until one is in time.
+
 A correction, wider limits and a model's deletion no longer end a hold. These tests relied on one of them:
 
 - `nights/test_nightly_script.py` (eight tests), `test_timely_night_follows_the_correction_of_another_model` in `nights/test_night_order.py`, and two tests in
@@ -83,6 +85,8 @@ Holds are no longer part of results:
   In `test_old_image_is_detected_after_a_write_that_most_workers_missed`, the write without any worker is now refused, so one worker returns for it. They replace the two tests that asserted the loss.
 - The same file (*fault*): `test_restart_needs_only_one_worker_that_kept_running` and `test_pause_under_a_leader_that_kept_running_does_not_block_a_restart` have the evidence of that old image. With the same faults and times,
   they now require `starting`, and service after `store confirm`. The test of a short pause confirms its first restart for that reason. The test of a 30 s pause is deleted with the timer that it tested.
+- `history/workload.py` and `wait_for_response` of `test_durability.py` (*fault*) count the new `503 too_few_workers` among the transient errors, like `starting`. The history check reported it once,
+  while the relays were killed. Every job must still end after the faults.
 - `run_leader` of `support/leaders.py` waits for the first quorum's write. That write could take the lock that `test_cancelled_job_names_exactly_the_commit_that_it_made` watches, which failed once.
 - `support/leaders.py` and `benchmarks/emulated_workers.py` register with a revision, because a worker without one confirms no store.
 - `coordinator/models/test_decisions.py`: the test of the default bound is deleted with that bound. The test of expiry also requires the later held results, and allows for them in its count.

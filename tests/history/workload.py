@@ -14,7 +14,14 @@ from tests.history.clients import CommandClient, HttpClient, PythonClient
 from tests.history.data import DATASET
 from tests.history.oracle import MODELS, REFUSAL_CODES, REFUSAL_FILTERS
 
-TRANSIENT_ERRORS = {"unreachable", "not_leader", "starting", "store_unavailable", "unfinished"}
+TRANSIENT_ERRORS = {
+    "unreachable",
+    "not_leader",
+    "starting",
+    "store_unavailable",
+    "too_few_workers",
+    "unfinished",
+}
 RETRIED_ERRORS = {"store_behind", "store_full"}  # each needs a cause in the history
 FINAL_STATUSES = {"complete", "refused", "cancelled", "failed"}
 RECOVERY_TIMEOUT = 180

@@ -1,6 +1,6 @@
 # An invalid token file kept a removed token valid
 
-- **Found by:** an independent tester (a model): known issue K40, `k40_revoked_token_stays_valid`.
+- **Found by:** an independent tester (a model): `k40_revoked_token_stays_valid`.
 - **Showed:** After a removal and a misspelled key in one edit, the token still got 200.
 - **Cause:** An invalid file was ignored as a whole.
 - **Fix:** It still revokes each token that it does not have as a string outside a comment. A missing or unreadable file revokes all, unless the process only lacks descriptors or memory.

@@ -1,6 +1,6 @@
 # A limited token learned other teams' names, and a full disk lost audit lines
 
-- **Found by:** an independent tester (a model): known issue K41, `k41_limited_token_learns_model_names`.
+- **Found by:** an independent tester (a model): `k41_limited_token_learns_model_names`.
 - **Showed:** Registering a model gave 409 for a used name and 403 for an unused one. The status listed all workers.
 - **Cause:** The name was checked before the role, the workers were not filtered, and the log discarded what it could not write.
 - **Fix:** The role is checked first, and the status omits workers that are members only of other datasets. The log's thread waits for space, with up to 10,000 lines in its queue.
