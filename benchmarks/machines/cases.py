@@ -1,13 +1,14 @@
 """Runs one case on a deployment whose workers have the files of worker_files.py.
 
 Each timed request is a line of RESULTS/cases.jsonl, which time_table.py reads. `check` compares the
-saved results of equal rows and models, and with --recompute has the last one recomputed.
+results of equal rows and models that are saved in RESULTS or below it.
 """
 
 import argparse
 import contextlib
 import json
 import random
+import re
 import statistics
 import time
 from collections import Counter, defaultdict
@@ -15,6 +16,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from urllib.request import urlopen
 
+import numpy as np
 from jobs.book import WIDE_FORMULA
 from jobs.book_cases import create_model
 from support import DATASET, DRIFT_LIMIT, create_unseen_formula, describe_exchanges
@@ -33,11 +35,8 @@ class Cases:
         self._requests = []
 
     def run_commit(self):
-        """A release without deliveries commits a scan."""
-        settings, options = {}, {}
-        if hasattr(Client, "run_models"):
-            settings, options = {"require_deliveries": True}, self._get_commit_options()
-        self._client.create_dataset(DATASET, self._arguments.workers, 2, **settings)
+        options = self._get_commit_options()
+        self._client.create_dataset(DATASET, self._arguments.workers, 2, require_deliveries=True)
         with self._time_request():
             self._client.commit_dataset(DATASET, **options)
 
@@ -70,12 +69,6 @@ class Cases:
     def run_formula(self):
         self._fit_formula(FORMULAS[self._arguments.formula])
 
-    def run_refit(self):
-        """The night of a release without runs."""
-        with self._time_request() as fits:
-            fits.append(self._client.refit(self._results / "previous.fit", commit=True))
-        fits[0].save(self._results / "previous.fit")
-
     def run_models(self):
         """Register the main model, or with --perils two for each peril, and fit them."""
         models = {
@@ -94,26 +87,27 @@ class Cases:
 
     def run_check(self):
         groups = defaultdict(list)
-        for path in sorted(self._results.glob("*.json"), key=lambda path: path.stat().st_mtime):
-            fit = Fit(document := json.loads(path.read_text()))
-            if problems := fit.verify():
-                raise AssertionError(f"{path}: {problems}")
-            response = document["model"]["formula"].partition("~")[0]
-            key = document["manifest"]["snapshot_row_count"], response, len(fit.params)
-            groups[key].append(fit)
-        shifts = [
-            abs(row["shift"])
-            for first, *others in groups.values()
-            for other in others
-            for row in first.compare(other)["coefficients"]
-        ]
-        print(f"{sum(map(len, groups.values()))} fits in {len(groups)} groups")
-        for job_id in self._arguments.recompute:
-            shifts.append(self._client.recompute(job_id)["drift"])
-            print(f"{job_id} recomputed: drift {shifts[-1]:.1e} SE")
-        print(f"Largest difference {max(shifts):.1e} SE")
-        if not max(shifts) <= DRIFT_LIMIT:
+        for path in self._results.rglob("fits/*/*.json"):
+            groups[path.parent.name].append(path)
+        with ProcessPoolExecutor() as executor:
+            shifts = list(executor.map(compare_saved_fits, groups.values()))
+        counts = list(map(len, groups.values()))
+        print(
+            f"{sum(counts)} fits in {len(groups)} groups, of which {counts.count(1)} have only one "
+            f"fit. The largest difference is {max(shifts):.1e} SE"
+        )
+        if not all(shift <= DRIFT_LIMIT for shift in shifts):
             raise AssertionError("wrong answer")
+
+    def run_recompute(self):
+        started_at, fit = time.time(), self._client.get_fit(self._arguments.job)
+        recomputation = self._client.recompute(fit)
+        print(
+            f"{self._arguments.label}: drift {recomputation['drift']:.1e} SE, "
+            f"recomputed in {time.time() - started_at:.0f} s"
+        )
+        if problems := fit.verify(recomputation):
+            raise AssertionError(problems)
 
     def _get_commit_options(self):
         (self._results / "deliveries").mkdir(exist_ok=True)
@@ -139,7 +133,8 @@ class Cases:
         with self._time_request():
             run = self._client.run_models(DATASET, **options)
         for result in run["results"]:
-            self._save_result(document := self._client.get_fit(result["job_id"]).document)
+            document = self._client.get_fit(result["job_id"], manifest="compact").document
+            self._save_result(document)
         print(f"  {document['job_id']}: {describe_exchanges(document)}")
 
     @contextlib.contextmanager
@@ -157,7 +152,22 @@ class Cases:
             print(f"{item['label']}: {item['end'] - item['start']:.2f} s{steps}", flush=True)
 
     def _save_result(self, document):
-        (self._results / f"{document['job_id']}.json").write_text(json.dumps(document))
+        """Fits of equal rows and models share a directory."""
+        response = re.sub(r"\W+", "_", document["model"]["formula"].partition("~")[0].strip())
+        row_count = document["manifest"]["snapshot_row_count"]
+        group_name = f"{row_count}-{response}-{len(document['coefficients'])}"
+        (directory := self._results / "fits" / group_name).mkdir(parents=True, exist_ok=True)
+        (directory / f"{document['job_id']}.json").write_text(json.dumps(document))
+
+
+def compare_saved_fits(paths):
+    """Verify the fits, and return their largest difference from the first, in standard errors."""
+    fits = [Fit(json.loads(path.read_text())) for path in paths]
+    for path, fit in zip(paths, fits, strict=True):
+        if problems := fit.verify():
+            raise AssertionError(f"{path}: {problems}")
+    rows = [row for other in fits[1:] for row in fits[0].compare(other)["coefficients"]]
+    return float(np.max([abs(row["shift"]) for row in rows], initial=0))
 
 
 def run_client(arguments):
@@ -179,7 +189,7 @@ def main():
     parser.add_argument("--clients", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=1, help="of each client")
     parser.add_argument("--seconds", type=float, default=0, help="for which to repeat the fits")
-    parser.add_argument("--recompute", nargs="*", default=[], metavar="JOB")
+    parser.add_argument("--job", help="the id of the fit to recompute")
     arguments = parser.parse_args()
     arguments.label = arguments.label or arguments.case
     arguments.results.mkdir(parents=True, exist_ok=True)

@@ -2,8 +2,9 @@
 
 `write` stages the files of which this worker is the first holder, and its part of each night's
 delivery. Night 0 is the whole book. Serve ROOT/staged over HTTP on every worker. `deliver` then
-moves a night into ROOT/data, with the replicas from the workers that wrote them. Each third of the
-workers' indices is a zone, and a file's replica is in another.
+links a night into ROOT/data, with the replicas from the workers that wrote them. Each third of the
+workers' indices is a zone, and a file's replica is in another. `retain` links the files that later
+nights have replaced, so that earlier results can be recomputed.
 """
 
 import argparse
@@ -59,24 +60,42 @@ def write_night(book, night, worker_index):
                     writer.remove_files(plan.path, missing_ok=True)
 
 
-def deliver_night(book, night, worker_index, url_format):
-    name = f"night-{night}"
+def list_held_files(book, night, worker_index):
+    """Yield the plan and the staged path of each file of `night` that the worker holds."""
     for plan in plan_night(book, night):
         if worker_index in plan.holders:
-            target = book.directory / "data" / DATASET / plan.path
-            target.parent.mkdir(parents=True, exist_ok=True)
-            target.unlink(missing_ok=True)
-            if plan.holders[0] == worker_index:
-                target.hardlink_to(book.directory / "staged" / name / plan.path)
-                continue
-            url = f"{url_format.format(plan.holders[0])}/{name}/{plan.path}"
-            with urlopen(url, timeout=120) as response, target.open("wb") as file:
+            yield plan, book.directory / "staged" / f"night-{night}" / plan.path
+
+
+def link_file(source, target):
+    target.parent.mkdir(parents=True, exist_ok=True)
+    target.unlink(missing_ok=True)
+    target.hardlink_to(source)
+
+
+def deliver_night(book, night, worker_index, url_format, dataset_directory):
+    for plan, source in list_held_files(book, night, worker_index):
+        if not source.exists():
+            source.parent.mkdir(parents=True, exist_ok=True)
+            url = f"{url_format.format(plan.holders[0])}/night-{night}/{plan.path}"
+            partial_path = source.with_suffix(".partial")
+            with urlopen(url, timeout=120) as response, partial_path.open("wb") as file:
                 shutil.copyfileobj(response, file, 2**20)
+            partial_path.rename(source)
+        elif night:
+            source.read_bytes()  # a file that has just arrived is in the page cache
+        link_file(source, dataset_directory / plan.path)
+
+
+def retain_night(book, night, worker_index, dataset_directory):
+    for plan, source in list_held_files(book, night, worker_index):
+        if not source.samefile(dataset_directory / plan.path):
+            link_file(source, dataset_directory / "_retained" / f"night-{night}" / plan.path)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("action", choices=["write", "deliver"])
+    parser.add_argument("action", choices=["write", "deliver", "retain"])
     parser.add_argument("root", type=Path)
     parser.add_argument("--nights", type=int, nargs="+", required=True)
     parser.add_argument("--rows", type=parse_count, required=True, help="of all workers")
@@ -85,15 +104,19 @@ def main():
     parser.add_argument("--perils", type=int, default=25)
     parser.add_argument("--wide", action="store_true", help="add the columns of the wide models")
     parser.add_argument("--urls", help="of a worker's staged files, with {} for its index")
+    parser.add_argument("--data-dir", default="data", help="in ROOT; each release needs its own")
     arguments = parser.parse_args()
     options = dict.fromkeys(["has_wide_factors", "has_territory"], arguments.wide)
     options |= {"worker_count": arguments.workers, "peril_count": arguments.perils}
     book = Book(arguments.root, "monthly", arguments.rows, **options)
+    dataset_directory = arguments.root / arguments.data_dir / DATASET
     for night in arguments.nights:
         if arguments.action == "write":
             write_night(book, night, arguments.worker_index)
+        elif arguments.action == "deliver":
+            deliver_night(book, night, arguments.worker_index, arguments.urls, dataset_directory)
         else:
-            deliver_night(book, night, arguments.worker_index, arguments.urls)
+            retain_night(book, night, arguments.worker_index, dataset_directory)
 
 
 if __name__ == "__main__":
