@@ -1,6 +1,7 @@
 """Constant arrays outside the heap, in which arrays that are replaced would leave large gaps."""
 
 import mmap
+import resource
 import tempfile
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -18,6 +19,7 @@ _MINIMUM_MAPPED_BYTES = 2**16
 _MINIMUM_FILE_BYTES = 2**23
 _ALIGNMENT = 64
 _VERIFIED_BYTES = 2**23  # that are resident at once
+_MAXIMUM_SESSION_BYTES = 2**29  # that stay resident in a `ReadSession`
 
 
 class MappingCorruptionError(Exception):
@@ -35,6 +37,7 @@ class MappedArrays:
         self.arrays = list(arrays)
         self._file_mapping: mmap.mmap | None = None
         self._checksum = 0
+        self.keeps_pages = False
         sizes = (array.nbytes + -array.nbytes % _ALIGNMENT for array in self.arrays)
         *offsets, byte_count = 0, *accumulate(sizes)
         if byte_count < _MINIMUM_MAPPED_BYTES:
@@ -49,9 +52,13 @@ class MappedArrays:
                 mapped[:] = array
                 mapped.flags.writeable = False
 
+    @property
+    def file_byte_count(self) -> int:
+        return len(self._file_mapping) if self._file_mapping else 0
+
     def release_pages(self) -> None:
         """Leave the pages that have been read to the kernel's cache. The arrays stay valid."""
-        if self._file_mapping:
+        if self._file_mapping and not self.keeps_pages:
             self._file_mapping.madvise(mmap.MADV_DONTNEED)
 
     def verify_checksum(self) -> None:
@@ -74,6 +81,43 @@ def verify_on_exit(storages: Iterable[MappedArrays]) -> Iterator[None]:
     finally:
         for storage in storages:
             storage.verify_checksum()
+
+
+class ReadSession:
+    """Verifies `storages` after their first reads, and again only if the disk has been read.
+
+    No other process can open their files. So without a read from the disk by this process, the
+    kernel's cache still has the pages that were verified. Within `with`, they stay resident.
+    """
+
+    def __init__(self, storages: Sequence[MappedArrays]) -> None:
+        self._storages = storages
+        self._disk_reads: tuple[int, int] | None = None  # before the last verification
+
+    def __enter__(self) -> None:
+        byte_counts = accumulate(storage.file_byte_count for storage in self._storages)
+        for storage, byte_count in zip(self._storages, byte_counts, strict=True):
+            storage.keeps_pages = byte_count <= _MAXIMUM_SESSION_BYTES
+
+    def __exit__(self, *_: object) -> None:
+        """The pages stay resident until the next `release_pages`, which takes milliseconds."""
+        for storage in self._storages:
+            storage.keeps_pages = False
+
+    @contextmanager
+    def verify_on_exit(self) -> Iterator[None]:
+        """Verify what has been read, also after an error, which corrupt arrays can cause."""
+        try:
+            yield
+        finally:
+            self._verify_reads()
+
+    def _verify_reads(self) -> None:
+        usage = resource.getrusage(resource.RUSAGE_SELF)
+        if (disk_reads := (usage.ru_majflt, usage.ru_inblock)) != self._disk_reads:
+            for storage in self._storages:
+                storage.verify_checksum()
+            self._disk_reads = disk_reads
 
 
 def _map_file(arrays: Sequence[NDArray[Any]]) -> tuple[mmap.mmap, int]:

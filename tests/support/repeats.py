@@ -5,6 +5,7 @@ import numpy as np
 from fewround.hash_index.index import Comparison, HashIndex, compute_maximum_hash
 from fewround.hash_index.repeats import find_repeats
 from fewround.hash_index.runs import HashRun
+from fewround.hash_index.search import KeptHashSearch
 from fewround.hash_index.small_files import (
     compute_small_row_limit,
     list_search_hashes,
@@ -54,7 +55,10 @@ def create_comparison(committed, kept, new, dropped, salt):
     search = plan_hash_search(search_hashes, maximum_hash, sum(map(len, new.values())), len(new))
     found = list_unindexed_hashes(sample_files(new, salt, *search).values(), maximum_hash)
     blocks = {name: Block(name, name, len(rows)) for name, rows in (kept | new).items()}
-    return Comparison(blocks, committed, set(dropped), index, row_limit, found)
+    kept_search = KeptHashSearch(committed, set(dropped))
+    kept_search.add_samples(sample_files(new, salt, maximum_hash).values())
+    kept_hashes = kept_search.found_hashes
+    return Comparison(blocks, committed, set(dropped), index, row_limit, found, kept_hashes)
 
 
 def compare_files(kept, new, identity, salt=0, dropped=None):

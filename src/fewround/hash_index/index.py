@@ -99,20 +99,25 @@ class HashIndex:
     def count_blocks(self, hashes: Hashes) -> Indices:
         """Return the number of blocks that have each of `hashes`."""
         counts, masks = np.zeros(len(hashes), np.int64), compute_filter_masks(hashes)
-        for run, _ in self._read_runs():
+        for run, _ in self._read_runs() if len(hashes) else ():
             indices, _, sizes = run.locate_hashes(hashes, masks)
             counts[indices] += sizes
         return counts
 
     def find_entries(self, hashes: Hashes, limit: int) -> Entries:
         """Return the newest `limit` entries of each of the distinct `hashes`."""
-        remaining, masks, parts = np.full(len(hashes), limit), compute_filter_masks(hashes), []
+        return merge_entries(reversed(list(self.iterate_entries(hashes, limit))))
+
+    def iterate_entries(self, hashes: Hashes, limit: int) -> Iterator[Entries]:
+        """Yield the entries of `find_entries` in each run, from the newest."""
+        if not len(hashes):
+            return
+        remaining, masks = np.full(len(hashes), limit), compute_filter_masks(hashes)
         for run, offset in self._read_runs(reverse=True):
             indices, starts, sizes = run.locate_hashes(hashes, masks)
             sizes = np.minimum(sizes, remaining[indices])
             remaining[indices] -= sizes
-            parts.append(run.entries.select(expand_ranges(starts, sizes)).shift_blocks(offset))
-        return merge_entries(reversed(parts))
+            yield run.entries.select(expand_ranges(starts, sizes)).shift_blocks(offset)
 
     def find_lowest(self, hashes: Hashes) -> Entries:
         """Return the blocks' `lowest_hashes` that are among the distinct `hashes`, of any size."""
@@ -180,6 +185,7 @@ class Comparison:
     new: HashIndex
     small_row_limit: int  # see `small_files`
     unindexed: Entries  # of the new blocks: at least their search hashes that `new` lacks
+    kept_hashes: Hashes  # the `KeptHashSearch.found_hashes` of the samples of `new`
 
     def mark_kept(self, blocks: NDArray[np.integer[Any]]) -> NDArray[np.bool_]:
         """Return whether each of `blocks` stays. It looks up the smaller of the two sets."""

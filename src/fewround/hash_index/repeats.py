@@ -16,6 +16,7 @@ from fewround.hash_index.runs import (
     Entries,
     concatenate_entries,
     locate_values,
+    mark_members,
     merge_entries,
 )
 from fewround.hash_index.small_files import find_contained_small_files
@@ -102,7 +103,7 @@ def _list_repeated_entries(comparison: Comparison) -> Entries:
     """Return the new and kept entries of each hash that a new row and another row have."""
     new, committed, parts = comparison.new, comparison.committed, []
     for entries in new.iterate_partitions():
-        is_committed = committed.count_blocks(entries.hashes) > 0
+        is_committed = mark_members(entries.hashes, comparison.kept_hashes)
         kept = committed.find_entries(np.unique(entries.hashes[is_committed]), MAXIMUM_COPIES)
         kept = kept.select(comparison.mark_kept(kept.blocks))
         is_repeated = entries.mark_shared() | (entries.counts > 1)

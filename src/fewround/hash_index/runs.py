@@ -11,6 +11,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from fewround.mapped_arrays import MappedArrays, verify_on_exit
+from fewround.properties import cached_property
 from fewround.protocol.block_table import Block
 from fewround.protocol.hash_samples import Hashes, HashSample
 
@@ -74,9 +75,9 @@ class HashRun:
     lowest: Entries  # the `lowest_hashes` of all blocks, whatever `maximum_hash` is
     blocks: BlockRecords
     id_order: Indices
-    filter_words: NDArray[np.uint64]  # a Bloom filter, with one word for each interval of hashes
     name: str  # unique
     storage: MappedArrays
+    saved_filter_words: NDArray[np.uint64] | None
 
     @classmethod
     def from_entries(
@@ -84,18 +85,14 @@ class HashRun:
     ) -> Self:
         entries, blocks = entries.truncate(maximum_hash), blocks.copy()
         blocks["size"] = np.bincount(entries.blocks, minlength=len(blocks))
-        words = np.zeros(len(entries.hashes) // _ENTRIES_PER_FILTER_WORD + 1, np.uint64)
-        for chunk in _iterate_chunks(len(entries.hashes)):
-            hashes = entries.hashes[chunk]
-            indices = _locate_words(hashes, maximum_hash, len(words))
-            np.bitwise_or.at(words, indices, compute_filter_masks(hashes))
         id_order = np.argsort(blocks["id"], kind="stable")
-        return cls.from_arrays(maximum_hash, [*entries, *lowest, blocks, id_order, words])
+        return cls.from_arrays(maximum_hash, [*entries, *lowest, blocks, id_order])
 
     @classmethod
     def from_arrays(cls, maximum_hash: int, arrays: Iterable[NDArray[Any]], name: str = "") -> Self:
-        """`arrays` are as in `list_arrays`."""
-        *mapped, words = arrays
+        """`arrays` are as in `list_arrays`, but may lack `filter_words`."""
+        mapped = list(arrays)
+        words = mapped.pop() if len(mapped) == len(ARRAY_TYPES) else None
         storage = MappedArrays(mapped)
         *fields, blocks, id_order = storage.arrays
         return cls(
@@ -104,9 +101,9 @@ class HashRun:
             Entries(*fields[3:]),
             blocks,
             id_order,
-            MappedArrays([words], may_use_file=False).arrays[0],
             name or secrets.token_hex(8),
             storage,
+            None if words is None else _copy_to_mapping(words),
         )
 
     @classmethod
@@ -137,6 +134,19 @@ class HashRun:
     def list_arrays(self) -> list[NDArray[Any]]:
         """Their types are `ARRAY_TYPES`."""
         return [*self.entries, *self.lowest, self.blocks, self.id_order, self.filter_words]
+
+    @cached_property
+    def filter_words(self) -> NDArray[np.uint64]:
+        """A Bloom filter, with one word for each interval of hashes. A commit's own needs none."""
+        if self.saved_filter_words is not None:
+            return self.saved_filter_words
+        words = np.zeros(len(self.entries.hashes) // _ENTRIES_PER_FILTER_WORD + 1, np.uint64)
+        with verify_on_exit([self.storage]):
+            for chunk in _iterate_chunks(len(self.entries.hashes)):
+                hashes = self.entries.hashes[chunk]
+                indices = _locate_words(hashes, self.maximum_hash, len(words))
+                np.bitwise_or.at(words, indices, compute_filter_masks(hashes))
+        return _copy_to_mapping(words)
 
     @property
     def weight(self) -> int:
@@ -218,8 +228,10 @@ def merge_samples(samples: Collection[HashSample], first_hash: int, last_hash: i
     hashes = np.frombuffer(b"".join([sample.packed_hashes for sample in samples]), "<u8")
     counts = np.frombuffer(b"".join([sample.packed_counts for sample in samples]), np.uint8)
     entries = Entries(hashes, counts, _number_blocks([len(x.packed_counts) for x in samples]))
-    is_selected = (hashes >= np.uint64(first_hash)) & (hashes <= np.uint64(last_hash))
-    return _sort_entries(entries if is_selected.all() else entries.select(is_selected))
+    if len(hashes) and (first_hash > 0 or hashes.max() > last_hash):
+        is_selected = (hashes >= np.uint64(first_hash)) & (hashes <= np.uint64(last_hash))
+        entries = entries.select(is_selected)
+    return _sort_entries(entries)
 
 
 def list_entries(groups: Sequence[Sequence[int]]) -> Entries:
@@ -234,13 +246,31 @@ def _number_blocks(sizes: list[int]) -> NDArray[np.int32]:
 
 
 def _sort_entries(entries: Entries) -> Entries:
-    """Equal hashes keep their order. A stable sort of all entries would be slower."""
-    order = np.argsort(entries.hashes)
-    entries = entries.select(order)
-    ties = np.flatnonzero(entries.mark_shared())
-    sources = ties[np.lexsort((order[ties], entries.hashes[ties]))]
-    entries.counts[ties], entries.blocks[ties] = entries.counts[sources], entries.blocks[sources]
-    return entries
+    """Equal hashes keep their order.
+
+    A key has the first bits of a hash, and then its index. `np.argsort` is several times slower.
+    """
+    if len(hashes := entries.hashes) < 2:
+        return entries
+    index_bits = np.uint64((len(hashes) - 1).bit_length())
+    index_mask = (np.uint64(1) << index_bits) - np.uint64(1)
+    keys = hashes << np.uint64(64 - max(int(hashes.max()).bit_length(), 1))
+    for chunk in _iterate_chunks(len(keys)):
+        part = keys[chunk]
+        part &= ~index_mask
+        part |= np.arange(chunk.start, chunk.start + len(part), dtype=np.uint64)
+    keys.sort()
+    keys &= index_mask
+    order = keys.view(np.int64)
+    ordered = hashes.take(order)
+    if (is_inverted := ordered[1:] < ordered[:-1]).any():  # their first bits are equal
+        shift = np.uint64(int(hashes.max()).bit_length() + int(index_bits) - 64)
+        firsts = np.unique(ordered[1:][is_inverted] >> shift) << shift
+        starts, stops = (ordered.searchsorted(x) for x in (firsts, firsts + (1 << shift)))
+        ties = expand_ranges(starts, stops - starts)
+        sources = ties[np.argsort(ordered[ties], kind="stable")]
+        order[ties], ordered[ties] = order[sources], ordered[sources]
+    return Entries(ordered, entries.counts.take(order), entries.blocks.take(order))
 
 
 def locate_values(
@@ -267,6 +297,10 @@ def compute_filter_masks(hashes: Hashes) -> Hashes:
         for shift in (0, 6, 12):
             masks[chunk] |= np.uint64(1) << (hashes[chunk] >> shift & 63)
     return masks
+
+
+def _copy_to_mapping(words: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    return MappedArrays([words], may_use_file=False).arrays[0]
 
 
 def _iterate_chunks(size: int) -> Iterator[slice]:

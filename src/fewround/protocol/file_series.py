@@ -7,6 +7,7 @@ never changes a result. See journal/segment-lifecycle.md.
 import re
 from collections import Counter
 from collections.abc import Sequence
+from functools import lru_cache
 
 MINIMUM_SERIES_ROW_COUNT = 2**16  # the coordinator does not examine the paths of smaller files
 # A writer's random identifier, as in Spark's `part-00003-<UUID>.c000.parquet`.
@@ -18,18 +19,31 @@ _PERIOD = re.compile(
 )
 _NUMBER = re.compile(r"\d+")
 _PERIOD_FIELD = re.compile(r"(?:19|20)\d\d|\d\d?")
+_CACHED_TEXT_COUNT = 2**13
 
 
 def compute_series_key(path: str) -> str:
     """Return `path` without its period and its random identifiers, or "" if it has no period."""
-    key, period_count = _PERIOD.subn("*", _RANDOM_NAME.sub("", path))
-    return key if period_count else ""
+    return _parse_path(path)[0]
+
+
+def _parse_path(path: str) -> tuple[str, str]:
+    """Return the series key and the periods. Paths share their directories and their file names."""
+    directory, separator, name = path.rpartition("/")
+    (first_key, first), (second_key, second) = _parse_text(directory + separator), _parse_text(name)
+    return (first_key + second_key, " ".join(first + second)) if first or second else ("", "")
+
+
+@lru_cache(maxsize=_CACHED_TEXT_COUNT)
+def _parse_text(text: str) -> tuple[str, tuple[str, ...]]:
+    text = _RANDOM_NAME.sub("", text)
+    periods = tuple(_PERIOD.findall(text))
+    return _PERIOD.sub("*", text) if periods else text, periods
 
 
 def count_months(path: str) -> int:
     """Return 12 times the year of `path` plus its month, or plus its quarter or week."""
-    periods = _PERIOD.findall(_RANDOM_NAME.sub("", path))
-    numbers = list(map(int, _PERIOD_FIELD.findall(" ".join(periods))))
+    numbers = list(map(int, _PERIOD_FIELD.findall(_parse_path(path)[1])))
     year = max((number for number in numbers if number > 99), default=0)
     return 12 * year + next((number for number in numbers if number <= 99), 0)
 
@@ -45,9 +59,8 @@ def group_series(paths: Sequence[str]) -> list[list[int]]:
     file_counts = Counter[tuple[str, str]]()  # by key and period
     for index in sorted(range(len(paths)), key=paths.__getitem__):
         path = paths[index]
-        key, period = compute_series_key(path), ""
+        key, period = _parse_path(path)
         if key and path not in ranks:
-            period = " ".join(_PERIOD.findall(_RANDOM_NAME.sub("", path)))
             ranks[path] = file_counts[key, period]
             file_counts[key, period] += 1
         members = series.setdefault((key, ranks.get(path, 0)), [])

@@ -2,10 +2,11 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from itertools import chain, pairwise
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -46,6 +47,9 @@ from fewround.store.repository import Repository
 
 # Entries of a dry run's proposal. Encoding more would block the leader's event loop.
 _MAXIMUM_PROPOSAL_SIZE = 300_000
+_TASK_SENDING_SECONDS = 0.15
+
+_Result = TypeVar("_Result")
 
 
 @dataclass(frozen=True, slots=True)
@@ -153,11 +157,26 @@ async def commit_dataset(
     comparison, change = RowComparison(obstacles), None
     if not obstacles:
         change = await asyncio.to_thread(SchemaChange, difference)
-        is_shared_table = bool(shared and shared.listed.listing.table)
-        comparison = await _check_content(difference, change, compare_rows, is_shared_table)
-    outcome = await asyncio.to_thread(
-        _create_outcome, difference, changes, candidate, change, comparison
-    )
+        comparison = RowComparison(
+            _check_resolved_parent(difference, change.has_stated_change)
+            or await asyncio.to_thread(list, change.find_obstacles())
+        )
+    # A table's metadata states its partition values, so its directories' names are not checked.
+    checks_spellings = not (comparison.obstacles or (shared and shared.listed.listing.table))
+
+    def examine_files() -> tuple[CommitOutcome, list[Obstacle]]:
+        outcome = _create_outcome(difference, changes, candidate, change)
+        if change and checks_spellings:
+            return outcome, check_partition_spellings(difference, change.schema)
+        return outcome, []
+
+    async with _run_during_wait(examine_files) as examination:
+        if change and compare_rows and not comparison.obstacles:
+            comparison = await compare_rows(difference, change)
+    outcome, obstacles = await examination
+    if obstacles and not comparison.obstacles:
+        comparison = RowComparison(obstacles)
+    outcome = _add_comparison(outcome, comparison, request.dry_run)
     if names := [record.name for record in statement.records]:
         outcome = replace(outcome, delivery=names[-1], superseded=names[:-1])
     if outcome.status in ("refused", "dry_run"):
@@ -454,24 +473,25 @@ def _check_resolved_parent(difference: Difference, has_new_types: bool = False) 
     return []
 
 
-async def _check_content(
-    difference: Difference,
-    change: SchemaChange,
-    compare_rows: CompareRows | None,
-    is_shared_table: bool,
-) -> RowComparison:
-    """A table's metadata states its partition values, so its directories' names are not checked."""
-    comparison = RowComparison(
-        _check_resolved_parent(difference, change.has_stated_change)
-        or await asyncio.to_thread(list, change.find_obstacles())
-    )
-    if compare_rows and not comparison.obstacles:
-        comparison = await compare_rows(difference, change)
-    if not (comparison.obstacles or is_shared_table) and (
-        obstacles := await asyncio.to_thread(check_partition_spellings, difference, change.schema)
-    ):
-        return RowComparison(obstacles)
-    return comparison
+@asynccontextmanager
+async def _run_during_wait(
+    function: Callable[[], _Result],
+) -> AsyncIterator[asyncio.Task[_Result]]:
+    """Call `function` in a thread, once the body has had time to send its tasks, or has ended."""
+    has_ended = asyncio.Event()
+
+    async def run_function() -> _Result:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(has_ended.wait(), _TASK_SENDING_SECONDS)
+        return await asyncio.to_thread(function)
+
+    task = asyncio.create_task(run_function())
+    try:
+        yield task
+    except BaseException:
+        task.cancel()
+        raise
+    has_ended.set()
 
 
 def _create_outcome(
@@ -479,14 +499,9 @@ def _create_outcome(
     changes: DiskChanges,
     candidate: Candidate,
     change: SchemaChange | None,
-    comparison: RowComparison,
 ) -> CommitOutcome:
     """Return the response, whose `snapshot` is still the previous one."""
-    dataset, request, committed_ids = (
-        difference.dataset,
-        difference.request,
-        difference.committed_ids,
-    )
+    dataset, committed_ids = difference.dataset, difference.committed_ids
     has_commits = bool(committed_ids)
     new_keys = changes.get_keys("new")  # a faster look-up than that of `committed_ids`
     outcome = add_changes(
@@ -498,14 +513,18 @@ def _create_outcome(
     column_types = change.list_changed_types() if change else {}
     if outcome.changes or (change and change.has_stated_change) or dataset.latest_snapshot is None:
         outcome = replace(outcome, status="committed", column_types=column_types)
+    return add_findings(outcome, candidate.changes)
+
+
+def _add_comparison(
+    outcome: CommitOutcome, comparison: RowComparison, is_dry_run: bool
+) -> CommitOutcome:
     outcome = replace(
-        add_findings(outcome, candidate.changes),
-        row_identity=comparison.row_identity,
-        repeated_share=comparison.repeated_share,
+        outcome, row_identity=comparison.row_identity, repeated_share=comparison.repeated_share
     )
     if comparison.obstacles:
         return replace(outcome, status="refused", obstacles=comparison.obstacles)
-    return replace(outcome, status="dry_run") if request.dry_run else outcome
+    return replace(outcome, status="dry_run") if is_dry_run else outcome
 
 
 def _create_proposal(request: CommitRequest, resolution: Resolution) -> Delivery | None:

@@ -40,6 +40,7 @@ from fewround.datasets.schema_rule import SchemaChange
 from fewround.hash_index.index import Comparison, compute_maximum_hash
 from fewround.hash_index.repeats import IdentityChoice, choose_row_identity, find_repeats
 from fewround.hash_index.runs import merge_entries
+from fewround.hash_index.search import KeptHashSearch
 from fewround.hash_index.small_files import (
     compute_small_row_limit,
 )
@@ -215,8 +216,13 @@ class HashSampleCollector:
             if not identity and (choice := await asyncio.to_thread(_choose_by_kept, state, change)):
                 identity = choice.identity
             exchanges.on_start, searches = options.on_read, identity != "none"
-            new = await collect_new_samples(exchanges, request, change, state.index, searches)
-            pairs = set[tuple[str, str]]()
+            search = KeptHashSearch(state.index, change.dropped)
+            exchanges.on_samples = search.add_samples if searches else None
+            with search.session:
+                new = await collect_new_samples(
+                    exchanges, request, change, state.index, search if searches else None
+                )
+            exchanges.on_samples, pairs = None, set[tuple[str, str]]()
             if searches:
                 pairs = await search_kept_blocks(kept_source, request, change, new.index, state)
         finally:
@@ -224,7 +230,8 @@ class HashSampleCollector:
         if obstacles := await asyncio.to_thread(options.check_conversions, new.mistyped):
             return RowComparison(obstacles)
 
-        @verify_on_exit([*state.list_storages(), *(run.storage for run in new.index.runs)])
+        @search.session.verify_on_exit()
+        @verify_on_exit([run.storage for run in new.index.runs])
         def compare_samples() -> RowComparison:
             known = state.truncate(new.index.maximum_hash).index
             comparison = Comparison(
@@ -234,6 +241,7 @@ class HashSampleCollector:
                 new.index,
                 compute_small_row_limit(request.maximum_hash),
                 merge_entries(new.unindexed),
+                search.found_hashes,
             )
             chosen, checked = choice, identity
             if is_default and new.index.runs:
@@ -254,7 +262,8 @@ class HashSampleCollector:
             self._cache.record_commit(state, change, new.index)
             self._start_idle_task(name, self._save_when_idle(driver, name))
 
-        return await asyncio.to_thread(compare_samples)
+        with search.session:
+            return await asyncio.to_thread(compare_samples)
 
     def prepare_index(
         self,

@@ -5,6 +5,7 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from contextlib import suppress
 from itertools import islice
 from typing import Protocol
 
@@ -14,9 +15,11 @@ from msgspec.structs import replace
 from fewround.coordinator.connections.queries import WorkerQueries
 from fewround.coordinator.core.events import ExchangeRequested, JobOpened
 from fewround.coordinator.core.exchange import ExchangeRun
+from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import JobFailedError
 from fewround.errors import RefusalError, abbreviate_names
+from fewround.mapped_arrays import MappingCorruptionError
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result
 from fewround.protocol.codec import encode_value
@@ -33,6 +36,7 @@ _COMMIT_PRIORITY = 2**31  # above every job, since the commit's client holds the
 _MAXIMUM_EXCHANGE_BLOCKS = 2**13  # the event loop assigns them in one step
 _MAXIMUM_REPLY_HASHES = 2**21  # the expected count in one worker's reply
 _HASHES_PER_BLOCK = 16  # the size of a sample's other fields
+_ARRIVAL_POLL_SECONDS = 0.04
 
 
 class HashingError(Exception):
@@ -98,6 +102,8 @@ class HashExchanges:
         self._delay_timeout = delay_timeout
         self._priority = priority
         self.on_start: Callable[[], None] = lambda: None  # called before each exchange
+        # During an exchange, a thread calls it with some of the samples that have arrived.
+        self.on_samples: Callable[[Sequence[HashSample]], None] | None = None
 
     async def collect_samples(
         self, request: HashRequest, blocks: Sequence[HeldBlock]
@@ -125,6 +131,7 @@ class HashExchanges:
             )
         )
         run = driver.core.jobs[job_id]
+        reporter = asyncio.create_task(self._report_samples(run))
         try:
             await driver.wait_for_start(job_id)
             self.on_start()
@@ -144,6 +151,7 @@ class HashExchanges:
             raise HashingError(causes, unreachable_ids) from None
         finally:
             driver.close_job(job_id)
+            reporter.cancel()
         files = {
             (block.path, entry.worker, error.problem)
             for entry in result.contributions
@@ -157,6 +165,18 @@ class HashExchanges:
         if files:
             raise HashingError(sorted(files), set())
         return merge_aggregates([entry.aggregate for entry in result.contributions])
+
+    async def _report_samples(self, run: JobRun) -> None:
+        """The first call of `on_samples` follows the tasks, whether or not a reply is there."""
+        reported_count = None
+        while on_samples := self.on_samples:
+            await asyncio.sleep(_ARRIVAL_POLL_SECONDS)
+            if run.exchange and len(accepted := run.exchange.accepted) != reported_count:
+                entries = islice(accepted.values(), reported_count, None)
+                samples = [sample for entry in entries for _, sample in entry.aggregate.samples]
+                reported_count = len(accepted)
+                with suppress(MappingCorruptionError):  # the search of all samples raises it again
+                    await asyncio.to_thread(on_samples, samples)
 
     def _describe_unreachable_files(
         self, exchange: ExchangeRun, blocks: dict[str, HeldBlock]

@@ -18,6 +18,7 @@ from fewround.datasets.repeats import (
 )
 from fewround.hash_index.index import HashIndex
 from fewround.hash_index.runs import Entries, HashRun, mark_members
+from fewround.hash_index.search import KeptHashSearch
 from fewround.hash_index.small_files import (
     compute_small_row_limit,
     list_search_hashes,
@@ -42,7 +43,8 @@ _LARGE_DELIVERY_SHARE = 1 / 4  # of the snapshot's rows; see `HashRequest.snapsh
 class BlockHashSamples:
     """The samples of some blocks. Only those of one exchange are Python objects at a time."""
 
-    def __init__(self, maximum_hash: int) -> None:
+    def __init__(self, maximum_hash: int, search: KeptHashSearch | None = None) -> None:
+        self._search = search
         self.index = HashIndex(maximum_hash)
         self.unindexed: list[Entries] = []  # see `list_unindexed_hashes`
         self.lowest_maximum = HASH_LIMIT  # of the samples
@@ -68,6 +70,8 @@ class BlockHashSamples:
     def _add_samples(self, samples: Mapping[str, HashSample], group: Sequence[HeldBlock]) -> None:
         index, sampled = self.index, [block for block in group if block.id in samples]
         samples = {block.id: samples[block.id] for block in sampled}
+        if self._search:
+            self._search.add_samples(samples.values())
         run = HashRun.from_samples(sampled, list(samples.values()), index.maximum_hash)
         if run.maximum_hash < index.maximum_hash:
             parts = index.iterate_partitions()
@@ -167,14 +171,14 @@ async def collect_new_samples(
     template: HashRequest,
     change: ComparedChange,
     committed: HashIndex,
-    searches: bool,
+    search: KeptHashSearch | None,
 ) -> BlockHashSamples:
-    """Return the samples of the new blocks.
+    """Return the samples of the new blocks, each of which is added to `search`.
 
-    With `searches`, small blocks come first: their `lowest_hashes` are search hashes for all.
+    With a `search`, small blocks come first: their `lowest_hashes` are search hashes for all.
     """
     blocks, maximum_hash = change.blocks, template.maximum_hash
-    row_limit = compute_small_row_limit(maximum_hash) if searches else 0
+    row_limit = compute_small_row_limit(maximum_hash) if search else 0
     list_hashes = partial(list_search_hashes, maximum_hash=maximum_hash, row_limit=row_limit)
     holders, row_count, counts = set[str](), 0, Counter[bool]()  # by whether a block is small
 
@@ -206,12 +210,12 @@ async def collect_new_samples(
         )
 
     search_hashes = await asyncio.to_thread(count_blocks)
-    samples = BlockHashSamples(committed.maximum_hash)
+    samples = BlockHashSamples(committed.maximum_hash, search)
     await collect_samples(create_request(search_hashes), is_small=True)
     new_hashes = list_hashes(samples.index)
     request = create_request(np.sort(np.r_[search_hashes, new_hashes]))
     if needs_second_search(samples.index, samples.lowest_maximum, counts[False] > 0):
-        samples = BlockHashSamples(committed.maximum_hash)
+        samples = BlockHashSamples(committed.maximum_hash, search)
         await collect_samples(request, is_small=True)
     await collect_samples(request, is_small=False)
     return samples
