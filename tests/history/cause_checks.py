@@ -7,6 +7,7 @@ from tests.history.oracle import FORMER_REFUSAL_CODES, REFUSAL_CODES
 from tests.history.workload import TRANSIENT_ERRORS
 
 RECONNECTION_SECONDS = 1.0
+QUORUM_RECOVERY_SECONDS = 10.0  # a fault's record ends before a restarted process has connected
 BLOCK_CODES = ("unreachable_blocks", "unreadable_block")
 # A restarted coordinator has no connection to any worker at first.
 DISCONNECTING_ACTIONS = (
@@ -191,8 +192,24 @@ def check_required_refusals(history):
                 yield f"Job {job.id} is complete, but {worker} had the uncommitted {path}"
 
 
+def may_lack_quorum(history, call):
+    """Return whether a fault may have separated the leader from at least two workers.
+
+    Every block has two replicas, so a write never needs a particular worker.
+    """
+    faults = history.list_faults(call["start"] - QUORUM_RECOVERY_SECONDS, call["end"])
+    nodes = {name for fault in faults for name in fault["nodes"]}
+    workers = {name for name in nodes if not name.startswith(("coordinator", "etcd"))}
+    may_change_leader = any(
+        fault["action"] in DISCONNECTING_ACTIONS
+        or (fault["action"] != "lose_zone" and not workers.issuperset(fault["nodes"]))
+        for fault in faults
+    )
+    return may_change_leader or len(workers) > 1
+
+
 def check_errors(history):
-    """Calls fail only with transient errors, or for a missing job or an old or full store."""
+    """Calls fail only with transient errors, or with a cause in the history."""
     for call in history.events["call"]:
         source_id = call["request"].get("submission", {}).get("fit")
         is_job_missing = call["error"] == "not_found" and (
@@ -207,7 +224,8 @@ def check_errors(history):
             period["start"] < call["end"] and call["start"] < period["end"]
             for period in history.events["old_store"]
         )
-        has_cause = is_job_missing or is_store_old or is_store_full
+        lacks_quorum = call["error"] == "too_few_workers" and may_lack_quorum(history, call)
+        has_cause = is_job_missing or is_store_old or is_store_full or lacks_quorum
         if call["error"] not in (None, *TRANSIENT_ERRORS) and not has_cause:
             yield f"{call['operation']} at {call['end']:.3f}: {call['error']}: {call['message']}"
 

@@ -434,6 +434,7 @@ EDITS = {
         "internal_error": lambda e: e.append_call("get_status", None, "internal_error"),
         "current_store_as_old": lambda e: e.append_call("get_status", None, "store_behind"),
         "full_without_a_fault": lambda e: e.append_call("get_status", None, "store_full"),
+        "quorum_without_a_fault": lambda e: e.append_call("get_status", None, "too_few_workers"),
         "undeleted_source": submit_refit_of_present_job,
     },
     "check_compact_results": {

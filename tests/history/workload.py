@@ -14,15 +14,9 @@ from tests.history.clients import CommandClient, HttpClient, PythonClient
 from tests.history.data import DATASET
 from tests.history.oracle import MODELS, REFUSAL_CODES, REFUSAL_FILTERS
 
-TRANSIENT_ERRORS = {
-    "unreachable",
-    "not_leader",
-    "starting",
-    "store_unavailable",
-    "too_few_workers",
-    "unfinished",
-}
-RETRIED_ERRORS = {"store_behind", "store_full"}  # each needs a cause in the history
+TRANSIENT_ERRORS = {"unreachable", "not_leader", "starting", "store_unavailable", "unfinished"}
+# Each of these needs a cause in the history.
+RETRIED_ERRORS = {"store_behind", "store_full", "too_few_workers"}
 FINAL_STATUSES = {"complete", "refused", "cancelled", "failed"}
 RECOVERY_TIMEOUT = 180
 LIST_LIMIT = 1_000_000

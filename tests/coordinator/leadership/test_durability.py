@@ -122,7 +122,7 @@ def test_paused_former_leader_can_neither_save_nor_answer(cluster):
 def wait_for_response(cluster, path):
     """Return the first error code other than a transient one, or None for a success."""
     codes = []
-    transient = ("unreachable", "not_leader", "starting", "too_few_workers")
+    transient = ("unreachable", "not_leader", "starting")
     wait_until(lambda: codes.append(read_error_code(cluster, path)) or codes[-1] not in transient)
     return codes[-1]
 
