@@ -1,6 +1,6 @@
 """The program of each submission type of `JOB_KINDS`, on a cluster or on a frame."""
 
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import assert_never
 
@@ -9,6 +9,7 @@ from fewround.passes.zone_rules import require_equal_zone_rules
 from fewround.programs.attachments import run_with_attachments
 from fewround.programs.fit import fit_model
 from fewround.programs.refit.changes import Bounds
+from fewround.programs.refit.delivery_rates import DeliveryGroup
 from fewround.programs.refit.refit import compare_fit, refit_model
 from fewround.programs.review.description import describe_dataset
 from fewround.programs.review.impact import ImpactOptions, analyze_impact
@@ -39,7 +40,7 @@ def create_program(
     submission: AnySubmission,
     fits: Mapping[str, SavedFit],
     new_blocks: Sequence[Block] | None,
-    deliveries: Mapping[str, Set[str]] = {},
+    deliveries: Mapping[str, DeliveryGroup] = {},
     data: DataIdentity | None = None,
 ) -> Program:
     """Return the job's program. `fits` has each fit of `list_fit_references`.
@@ -56,7 +57,7 @@ def _select_program(
     submission: AnySubmission,
     saved_fits: Mapping[str, SavedFit],
     new_blocks: Sequence[Block] | None,
-    deliveries: Mapping[str, Set[str]],
+    deliveries: Mapping[str, DeliveryGroup],
     data: DataIdentity | None,
 ) -> Program:
     fits = {name: upgrade_result(fit) for name, fit in saved_fits.items()}
@@ -113,5 +114,5 @@ def estimate_work_share(
     return 1.0
 
 
-def _get_bounds(submission: LimitedSubmission, deliveries: Mapping[str, Set[str]]) -> Bounds:
+def _get_bounds(submission: LimitedSubmission, deliveries: Mapping[str, DeliveryGroup]) -> Bounds:
     return Bounds(submission.max_rate_change, submission.max_delivery_ratio, deliveries)

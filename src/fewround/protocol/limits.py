@@ -16,12 +16,15 @@ from fewround.protocol.results import (
 )
 
 RATIO_RANGE = (1e-12, 1e12)  # of `NewBlocks.lower` and `upper`
+LARGEST_SUFFIX = "/largest files"  # of a group of a delivery's blocks; no name has a slash
+ALL_DELIVERIES = ""  # in `delivery_rate_changes`, the name of the only delivery
 
 LIMIT_TITLES: dict[LimitName, str] = {
     "mean_rate_change": "Change in the mean rate",
     "rms_rate_change": "Root mean square change of the rows' rates",
     "delivery_ratio": "Delivery ratio",
     "column_means": "Files with a mean beyond its bounds",
+    "delivery_rate_change": "Change of the rates by one delivery alone",
 }
 _MAXIMUM_FIXED_FIGURE = 1e6  # a larger one has an exponent
 

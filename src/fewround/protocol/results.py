@@ -384,7 +384,9 @@ class TermEffectChange(Record, kw_only=True):
     change: float  # the standard deviation over the rows of the change in the term's effect
 
 
-LimitName = Literal["mean_rate_change", "rms_rate_change", "delivery_ratio", "column_means"]
+LimitName = Literal[
+    "mean_rate_change", "rms_rate_change", "delivery_ratio", "column_means", "delivery_rate_change"
+]
 LimitStatus = Literal["passed", "broken", "not_set"]
 
 
@@ -413,6 +415,8 @@ class RefitChanges(Record, kw_only=True):
     previous_job_id: str | None = None  # of a fit with `previous`; a refit has `manifest.refit`
     removed_blocks: RemovedBlocks | None = None
     changed_options: list[str] | None = None  # of the model, such as "table zones"
+    # By delivery, its own root mean square change; see `programs.refit.delivery_rates`.
+    delivery_rate_changes: dict[str, float] | None = None
 
 
 class ShapeEstimate(Record, kw_only=True):

@@ -133,15 +133,22 @@ def _check_totals(result: FitResult) -> Iterator[str]:
 
 def _check_limits(changes: RefitChanges, has_mean_bounds: bool) -> Iterator[str]:
     blocks, limits = changes.new_blocks, list_limits(changes)
-    names = [name for name in LIMIT_TITLES if name != "column_means" or has_mean_bounds]
+    values = (changes.delivery_rate_changes or {}).values()
+    is_listed = {
+        "column_means": has_mean_bounds,
+        "delivery_rate_change": limits[-1].name == "delivery_rate_change",
+    }
+    names = [name for name in LIMIT_TITLES if is_listed.get(name, True)]
     if changes.limits and [limit.name for limit in limits] != names:
         yield "`changes.limits` does not list each limit once."
+    rate_bound = changes.max_rate_change
     for limit in limits:
         value, bound = {
-            "mean_rate_change": (changes.rate_change, changes.max_rate_change),
-            "rms_rate_change": (limit.value, changes.max_rate_change),
+            "mean_rate_change": (changes.rate_change, rate_bound),
+            "rms_rate_change": (limit.value, rate_bound),
             "delivery_ratio": (compute_delivery_ratio(blocks), limit.bound),
             "column_means": (limit.value if limit.means else 0, 0),
+            "delivery_rate_change": (limit.value if limit.value in values else 0, rate_bound),
         }[limit.name]
         expected = create_limit(limit.name, value, bound)
         is_missing = bound is None and changes.max_rate_change is not None and blocks is not None

@@ -210,7 +210,7 @@ class MeasuredHistory(History):
         rate = self.compute_rate(self.get_rows(old_ids))
         groups = await self.lineage.group_new_blocks(self.name, previous, snapshot)
         figures, ratios = {}, [1.0]
-        for name, group in [*groups.items(), (None, ids)]:
+        for name, group in [*((key, x.block_ids) for key, x in groups.items()), (None, ids)]:
             if rows := self.get_rows(group & ids - old_ids):
                 figures[name] = create_blocks(len(rows), self.compute_rate(rows) / rate)
                 ratios.append(1 / figures[name].upper)

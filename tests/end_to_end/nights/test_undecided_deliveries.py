@@ -59,7 +59,6 @@ def run_last_night(portfolio, row_count):
     return portfolio.client.wait_for_run(run)["results"][0]["status"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no spread of its own")
 @pytest.mark.parametrize("cause", ["delivery", "update"])
 def test_distorted_relativities_behind_another_cause_stay_held(portfolio, cause):
     publish_history(portfolio)
@@ -75,7 +74,6 @@ def test_distorted_relativities_behind_another_cause_stay_held(portfolio, cause)
     assert run_last_night(portfolio, 300_000) == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a broken limit opens a hold")
 def test_delivery_that_cancels_the_rate_change_of_a_held_one_stays_held(portfolio):
     publish_history(portfolio)
     portfolio.run_delivery("2", create_rows(2, 40_000, rate=0.72), exit_code=3)
@@ -95,7 +93,6 @@ def test_copy_of_held_rows_stays_held_after_the_removal_of_their_files(portfolio
     assert run_last_night(portfolio, 1500) == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="either delivery may be the cause")
 @pytest.mark.parametrize("fault", ["area", "removal"])
 def test_correct_delivery_that_is_judged_with_a_faulty_one_is_free_after_its_revert(
     portfolio, fault

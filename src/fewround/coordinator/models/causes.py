@@ -5,6 +5,8 @@ from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from typing import NamedTuple
 
 from fewround.protocol.limits import (
+    ALL_DELIVERIES,
+    LARGEST_SUFFIX,
     compute_delivery_ratio,
     create_limit,
     list_broken_limits,
@@ -12,8 +14,6 @@ from fewround.protocol.limits import (
 )
 from fewround.protocol.models import HoldRecord
 from fewround.protocol.results import LimitName, NewBlocks, RefitChanges
-
-LARGEST_SUFFIX = "/largest files"  # of a group of a delivery's blocks; no name has a slash
 
 _RATE_LIMITS: tuple[LimitName, ...] = ("mean_rate_change", "rms_rate_change")
 # Of `max_rate_change`. The effect of removals is a difference from an estimate, so it has a margin.
@@ -84,23 +84,30 @@ def select_causes(
         ratio = compute_delivery_ratio(figures[name])
         return create_limit(limit.name, ratio, limit.bound).status == "broken"
 
-    proven, others = list[NewDelivery](), list[NewDelivery]()
+    alone = changes.delivery_rate_changes or {}  # by name, the root mean square change
+    if len(deliveries) == 1 and ALL_DELIVERIES in alone:
+        alone = {deliveries[0].name: alone[ALL_DELIVERIES]}
+    proven, others, removals = list[NewDelivery](), list[NewDelivery](), set[str]()
     for item in deliveries:
         if item.name not in known:
             is_proven = item.is_out_of_bounds or breaks_mean_rate([item])
             is_proven |= breaks_ratio(item.name) or breaks_ratio(item.name + LARGEST_SUFFIX)
+            if not is_proven and alone.get(item.name, 0.0) > rate_bound:
+                is_proven = True
+                removals.update([item.name] * item.has_removals)
             (proven if is_proven else others).append(item)
     known_spread = max((hold.rate_spread for hold in known.values()), default=0.0)
+    # Root mean squares obey the triangle inequality, so the sum bounds their joint change.
+    may_move_rates = sum(alone.get(item.name, math.inf) for item in others) > rate_bound
     is_unexplained = (
         not (known or proven)
         or any(limit.value is None for limit in rate_limits)
         or breaks_mean_rate(others)
-        or compute_rate_spread(changes) - known_spread > rate_bound
+        or (may_move_rates and compute_rate_spread(changes) - known_spread > rate_bound)
     )
-    removals = set[str]()
     if _estimate_removal_effect(changes, kept_count) > _REMOVAL_BOUND_SHARE * rate_bound:
         removals.update(item.name for item in (*proven, *others) if item.has_removals)
-    elif compute_rate_spread(changes) > rate_bound:  # no figure has the spread of a removal
+    elif may_move_rates and compute_rate_spread(changes) > rate_bound:
         removals.update(item.name for item in others if not item.has_additions)
     if not is_unexplained:
         proven_names = {item.name for item in proven}

@@ -1,15 +1,17 @@
 """Reads a dataset's history to tell which delivery added a block, and which blocks are held."""
 
 import asyncio
-from collections import defaultdict, deque
-from collections.abc import Iterable, Sequence, Set
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable, Mapping, Sequence, Set
 from itertools import filterfalse
 
 from fewround.coordinator.models import causes, records
 from fewround.coordinator.models.holds import ChangeTrace, Step, is_suspended
 from fewround.lru import LruCache
+from fewround.programs.refit.delivery_rates import DeliveryGroup
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.deliveries import DeliveryRecord
+from fewround.protocol.limits import LARGEST_SUFFIX
 from fewround.protocol.models import Change, HoldRecord
 from fewround.protocol.results import HeldDelivery, RefitChanges
 from fewround.store.records import DatasetRecord, HeldBlock
@@ -84,8 +86,8 @@ class Lineage:
 
     async def group_new_blocks(
         self, name: str, previous: str, snapshot: str
-    ) -> dict[str, frozenset[str]]:
-        """Return the block ids that each delivery since `previous` added, if there are several.
+    ) -> dict[str, DeliveryGroup]:
+        """Return what each delivery since `previous` has changed, if there are several.
 
         A delivery that replaces blocks of an earlier one may have compacted them beside its new
         rows, so its largest blocks are a group too.
@@ -96,17 +98,29 @@ class Lineage:
         deliveries = list_new_deliveries(dataset, previous, snapshot)
         if len(deliveries) < 2:
             return {}
-        groups: dict[str, frozenset[str]] = {}
+        groups: dict[str, DeliveryGroup] = {}
         earlier_ids: set[str] = set()
+        replacing_ids: set[str] = set()  # of the blocks that may replace rows of `previous`
         steps = await self._load_steps(dataset, deliveries.values())
+        removed_counts = await asyncio.to_thread(_count_removed_rows, steps)
+        snapshot_row_count = max(dataset.snapshots[snapshot].summary.row_count, 1)
+        backlog_sizes = Counter(deliveries.values())
+        held_names = {item.delivery for item in await self.list_held_deliveries(name, snapshot)}
         for delivery, key in deliveries.items():
             step = steps[key]
-            groups[delivery] = _select_additions(dataset, delivery, key, step)
+            groups[delivery] = group = DeliveryGroup(
+                _select_additions(dataset, delivery, key, step),
+                removed_share=removed_counts[key] / backlog_sizes[key] / snapshot_row_count,
+                replaces_removal=not replacing_ids.isdisjoint(step.removed),
+                is_held=delivery in held_names,
+            )
+            if group.removed_share or group.replaces_removal:
+                replacing_ids.update(group.block_ids)
             row_count = sum(step.removed[item] for item in earlier_ids & step.removed.keys())
             if row_count and row_count < sum(step.added.values()):
                 largest = causes.select_largest_blocks(step.added, row_count)
-                groups[f"{delivery}{causes.LARGEST_SUFFIX}"] = frozenset(largest)
-            earlier_ids.update(groups[delivery])
+                groups[f"{delivery}{LARGEST_SUFFIX}"] = DeliveryGroup(largest)
+            earlier_ids.update(group.block_ids)
         return groups
 
     async def describe_deliveries(
@@ -119,8 +133,8 @@ class Lineage:
             snapshot = await self._repository.load_snapshot(name, snapshot_id)
             groups = await self.group_new_blocks(name, previous, snapshot_id)
             out_of_bounds.update(() if groups else deliveries)
-            for delivery, ids in groups.items():
-                if await asyncio.to_thread(_has_any_path, snapshot, ids, paths):
+            for delivery, group in groups.items():
+                if await asyncio.to_thread(_has_any_path, snapshot, group.block_ids, paths):
                     out_of_bounds.add(delivery)
         includes_removals = not causes.is_cause_in_additions(changes)
         candidates = [Change(*item, previous, includes_removals) for item in deliveries.items()]
@@ -277,6 +291,18 @@ def _begin_trace(dataset: DatasetRecord, change: Change, step: Step, total: Step
         missing_ids=set(removals if change.includes_removals or not additions else ()),
         has_removals=bool(removals),
     )
+
+
+def _count_removed_rows(steps: Mapping[str, Step]) -> Counter[str]:
+    """Return, by step, the rows that precede all `steps` and that it has removed for good."""
+    removals: dict[str, str] = {}  # the step of each such block
+    new_ids, counts = set[str](), Counter[str]()
+    for key, step in steps.items():
+        removals |= dict.fromkeys(step.removed.keys() - new_ids, key)
+        new_ids.update(item for item in step.added if removals.pop(item, None) is None)
+    for block_id, key in removals.items():
+        counts[key] += steps[key].removed[block_id]
+    return counts
 
 
 def _list_replacing_deliveries(trace: ChangeTrace, others: Iterable[ChangeTrace]) -> frozenset[str]:

@@ -1,7 +1,7 @@
 """What a night changed against the previous fit, and the limits on that (docs/refit.md)."""
 
 import math
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -34,6 +34,7 @@ from fewround.programs.pilot.start import (
     match_label_types,
 )
 from fewround.programs.refit.delivery_parts import KnownParts, plan_parts, score_parts
+from fewround.programs.refit.delivery_rates import DeliveryGroup, add_delivery_rates
 from fewround.programs.refit.delivery_ratio import (
     append_delivery,
     list_deviating_files,
@@ -71,8 +72,8 @@ _LISTED_TERM_SHARE = 0.1  # of the root mean square change
 class Bounds(NamedTuple):
     max_rate_change: float | None = None
     max_delivery_ratio: float | None = None
-    # By delivery, the ids of its blocks. Each must pass alone, so that the others cannot dilute it.
-    deliveries: Mapping[str, Set[str]] = {}
+    # By name. Each delivery must pass alone, so that the others cannot dilute it.
+    deliveries: Mapping[str, DeliveryGroup] = {}
 
 
 NO_BOUNDS = Bounds()
@@ -170,7 +171,7 @@ def describe_changes(
         rms.terms = _list_term_changes(names, sums, scale, rms_change)
     if fit.model.mean_bounds:
         limits.append((yield from limit_column_means(current.design, new_blocks)))
-    return RefitChanges(
+    changes = RefitChanges(
         shifts=_list_shifts(previous, fit, saved_design, current.design, start)
         if has_same_link
         else [],
@@ -182,6 +183,7 @@ def describe_changes(
         limits=limits,
         recent_deliveries=append_delivery(previous.recent_deliveries, experience),
     )
+    return (yield from add_delivery_rates(changes, previous, earlier, fit, new_blocks, deliveries))
 
 
 def _score_deliveries(
@@ -189,13 +191,13 @@ def _score_deliveries(
     earlier: FittedModel,
     fit: FitResult,
     new_blocks: Sequence[Block],
-    deliveries: Mapping[str, Set[str]],
+    deliveries: Mapping[str, DeliveryGroup],
 ) -> Steps[dict[str, NewBlocks] | None]:
     """Return the figures of each delivery's `new_blocks`, unless one delivery has them all."""
     by_id = {block.id: block for block in new_blocks} if deliveries else {}
-    groups = {name: [by_id[key] for key in ids if key in by_id] for name, ids in deliveries.items()}
     figures = {}
-    for name, blocks in groups.items():
+    for name, group in deliveries.items():
+        blocks = [by_id[key] for key in group.block_ids if key in by_id]
         if blocks and len(blocks) < len(new_blocks):
             figures[name] = yield from score_parts(previous, earlier, fit, blocks, None)
     return figures or None

@@ -29,6 +29,7 @@ from fewround.results.summary_tables import Columns, tabulate_shifts
 _OPTION_NAMES = {
     "mean_rate_change": "rate change",
     "rms_rate_change": "rate change",
+    "delivery_rate_change": "rate change",
     "delivery_ratio": "delivery ratio",
 }
 _LEVEL_CHANGES = {"added": "new", "removed": "removed", "reference": "the new reference"}
