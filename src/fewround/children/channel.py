@@ -32,6 +32,7 @@ class Channel(asyncio.BufferedProtocol):
         self._encode_batch, self._decode_batch = encode_batch, decode_batch
         self._handle_record = handle_record
         self._buffer_bytes = buffer_bytes
+        self.last_record: Any = None  # while it is unsent, so that its sender may extend it
         self._batch: list[Any] = []
         self._batch_bytes = 0
         self._timer: asyncio.Handle | None = None
@@ -49,6 +50,7 @@ class Channel(asyncio.BufferedProtocol):
             self._timer = self._loop.call_later(delay_seconds, self.send_batch)
             self._timer_seconds = delay_seconds
         self._batch.append(record)
+        self.last_record = record
         self._batch_bytes += byte_count
         if self._batch_bytes > _MAXIMUM_BATCH_BYTES or len(self._batch) >= _MAXIMUM_BATCH_RECORDS:
             self.send_batch()
@@ -57,6 +59,7 @@ class Channel(asyncio.BufferedProtocol):
         """Send the pending records and `records` now. An empty batch is a heartbeat."""
         self._cancel_timer()
         self._batch += records
+        self.last_record = None
         if self._transport:
             batch, self._batch, self._batch_bytes = self._batch, [], 0
             if not self._transport.is_closing():

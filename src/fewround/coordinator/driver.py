@@ -83,23 +83,27 @@ class Driver:
 
     def handle_event(self, event: Event) -> None:
         for instruction in self.core.handle_event(event):
-            match instruction:
-                case Send(worker, message, packed_ranges):
-                    if packed_ranges:
-                        message = replace(message, ranges=(), packed_ranges=packed_ranges)
-                    byte_count = self.send_message(worker, message)
-                    self._count_bytes(message, byte_count)
-                case ReportInventories(request_id):
-                    self._scans.pop(request_id).set_result(instruction.inventories)
-                case _:
-                    self._replies[instruction.job_id].put_nowait(instruction)
+            if isinstance(instruction, Send):
+                message = instruction.message
+                if packed_ranges := instruction.packed_ranges:
+                    message = replace(message, ranges=(), packed_ranges=packed_ranges)
+                if byte_count := self.send_message(instruction.worker, message):
+                    self._count_message(message, byte_count)
+            elif isinstance(instruction, ReportInventories):
+                self._scans.pop(instruction.request_id).set_result(instruction.inventories)
+            else:
+                self._replies[instruction.job_id].put_nowait(instruction)
         if isinstance(event, WorkerConnected):
             for preparation in self._preparations.values():
                 self.send_message(event.worker, preparation)
 
     def handle_message(self, event: MessageReceived, byte_count: int) -> None:
-        self._count_bytes(event.message, byte_count)
+        self._count_message(event.message, byte_count)
         self.handle_event(event)
+
+    def count_bytes(self, job_id: str | None, byte_count: int) -> None:
+        if job_id in self._replies:
+            self.byte_counts[job_id] += byte_count
 
     async def scan_dataset(
         self,
@@ -202,8 +206,8 @@ class Driver:
         if self._is_aborted:
             raise ApiError("not_leader", "the leadership has ended")
 
-    def _count_bytes(self, message: Any, byte_count: int) -> None:
-        if not isinstance(message, Heartbeat | HeartbeatRequest):
-            job_id = (message if isinstance(message, Scan | ScanReply) else message.token).job_id
-            if job_id in self._replies:
-                self.byte_counts[job_id] += byte_count
+    def _count_message(self, message: Any, byte_count: int) -> None:
+        if isinstance(message, (Scan, ScanReply)):
+            self.count_bytes(message.job_id, byte_count)
+        elif not isinstance(message, (Heartbeat, HeartbeatRequest)):
+            self.count_bytes(message.token.job_id, byte_count)

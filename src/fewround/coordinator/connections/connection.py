@@ -58,7 +58,7 @@ class WorkerConnection(ABC):
 
     @abstractmethod
     def send_message(self, message: CoordinatorMessage) -> int:
-        """Buffer `message` and return its size in bytes."""
+        """Buffer `message` and return its size in bytes, or 0 if a relay reports that later."""
 
     @abstractmethod
     async def receive_messages(self, handle_message: HandleMessage) -> None:
@@ -70,11 +70,6 @@ class WorkerConnection(ABC):
     def share_files(self, known_files: dict[str, FileTable]) -> None:
         """Use and update the worker's last files by dataset, which outlast this connection."""
         self._deltas.known_files = known_files
-
-    def _encode_message(self, message: CoordinatorMessage) -> bytes:
-        return encode_value(
-            self._deltas.pack_scan(message) if isinstance(message, Scan) else message
-        )
 
     def _dispatch_frame(self, content: bytes | memoryview, handle_message: HandleMessage) -> bool:
         """Return False if `content` is malformed.
@@ -141,8 +136,9 @@ class DirectConnection(WorkerConnection):
     def send_message(self, message: CoordinatorMessage) -> int:
         if isinstance(message, Task):
             return self._socket.send_task(self._requests.pack_task(message))
-        content = self._encode_message(message)
-        self._socket.send_frame(content)
+        if isinstance(message, Scan):
+            message = self._deltas.pack_scan(message)
+        self._socket.send_frame(content := encode_value(message))
         return len(content)
 
     async def receive_messages(self, handle_message: HandleMessage) -> None:

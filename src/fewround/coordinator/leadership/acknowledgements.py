@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable, Set
+from collections.abc import Callable, Iterable, Set
 from contextlib import nullcontext, suppress
 from typing import NoReturn
 
@@ -49,9 +49,12 @@ class Acknowledgements:
         self._send_message = send_message
         self._saved_revisions: dict[str, int] = {}  # by worker
         self._request_times: dict[str, float] = {}  # of each unanswered `RevisionRequest`
+        self._request = RevisionRequest(repository.store_revision)
         self._confirmed_revision = 0
         self._inherited_revision = repository.decision_revision  # the earlier leaders' last
-        self._has_reply = asyncio.Event()
+        self._awaited_revision = 0  # the highest that `_poll_revision` has requested
+        self._missing_count = 0  # of replies; with fewer, no awaited revision is confirmed
+        self._has_replies = asyncio.Event()
         self._has_disconnection = asyncio.Event()
         self._change_lock = asyncio.Lock()
         self._change_revision = repository.store_revision.revision  # it has the saved quorums
@@ -74,9 +77,15 @@ class Acknowledgements:
         self._has_disconnection.set()
 
     def record_reply(self, worker: str, revision: int) -> None:
+        """It takes constant time, and wakes the waiting requests only if one may be confirmed."""
         self._request_times.pop(worker, None)
         self._saved_revisions[worker] = revision
-        self._has_reply.set()
+        if self._awaited_revision > max(revision, self._confirmed_revision):
+            self._request_revision([worker])
+        if revision > self._confirmed_revision:
+            self._missing_count -= 1
+            if self._missing_count <= 0:
+                self._has_replies.set()
 
     def check_followers(self) -> None:
         """Raise `ApiError` if too few workers follow to acknowledge a write."""
@@ -106,7 +115,7 @@ class Acknowledgements:
                 self.check_followers()
                 if time.monotonic() > deadline:
                     raise _create_error(self.quorums[0], self._list_savers(revision))
-                await _wait_for_event(self._has_reply)
+                await _wait_for_event(self._has_replies)
 
     async def maintain_quorum(self, is_serving: Callable[[], bool]) -> NoReturn:
         """Follow the holders and their connections, and spread decisions that nobody awaits."""
@@ -121,7 +130,7 @@ class Acknowledgements:
         deadline = time.monotonic() + _CHANGE_TIMEOUT_SECONDS
         while await self._advance_change() and time.monotonic() < deadline:
             if not self._poll_revision(self._change_revision):
-                await _wait_for_event(self._has_reply)
+                await _wait_for_event(self._has_replies)
 
     async def reset_quorum(self) -> None:
         """Let the followers replace a quorum that an operator has declared to be gone.
@@ -173,15 +182,24 @@ class Acknowledgements:
             self._confirmed_revision = revision
             self._repository.discard_job_revisions(revision)
             return True
+        missing_count = max(x.write_count - len(x.workers & savers) for x in quorums)
+        if self._missing_count <= 0 or missing_count < self._missing_count:
+            self._missing_count = missing_count
+        self._awaited_revision = max(self._awaited_revision, revision)
         members = frozenset().union(*(quorum.workers for quorum in quorums))
-        request, now = RevisionRequest(self._repository.store_revision), time.monotonic()
-        followers = self._list_followers()
-        for worker in members - savers:
-            is_due = self._request_times.get(worker, -math.inf) < now - _RETRANSMISSION_SECONDS
-            if is_due and worker in followers:
-                self._request_times[worker] = now
-                self._send_message(worker, request)
+        deadline, times = time.monotonic() - _RETRANSMISSION_SECONDS, self._request_times
+        if due := {x for x in members - savers if times.get(x, -math.inf) < deadline}:
+            self._request_revision(due & self._list_followers())
         return False
+
+    def _request_revision(self, workers: Iterable[str]) -> None:
+        """Relays get one record for consecutive sends of one object, so `_request` is reused."""
+        store_revision, now = self._repository.store_revision, time.monotonic()
+        if self._request.store_revision != store_revision:
+            self._request = RevisionRequest(store_revision)
+        for worker in workers:
+            self._request_times[worker] = now
+            self._send_message(worker, self._request)
 
     def _list_savers(self, revision: int) -> set[str]:
         return {worker for worker, saved in self._saved_revisions.items() if saved >= revision}

@@ -8,6 +8,7 @@ from contextlib import suppress
 from contextvars import Context
 from enum import IntEnum, auto
 from functools import partial
+from itertools import islice
 from typing import Any, Literal, TypeVar
 
 import structlog
@@ -73,6 +74,7 @@ _TICK_SECONDS = 0.025
 # does not mistake its own delay for the silence of its workers.
 _MAXIMUM_TICK_SECONDS = 0.1
 _BROADCAST_BATCH_SIZE = 32
+_BUSY_BROADCAST_BATCH_SIZE = 12  # while jobs are active, the state may change in every tick
 _REFUSED_COMMIT_COUNT = 16
 _ACCEPTED_COMMIT_COUNT = 4
 _PREPARATION_DELAY_SECONDS = 0.01  # the commit's response is sent first
@@ -167,7 +169,8 @@ class Leader:
         self._slow_workers: set[str] = set()  # as last logged
         self._is_ended = False
         self._leader_state: LeaderState | None = None
-        self._outdated_workers: set[str] = set()  # the admitted workers that lack `_leader_state`
+        # The admitted workers that lack `_leader_state`, from the one that has waited longest.
+        self._outdated_workers: dict[str, None] = {}
 
     async def run(self) -> None:
         """Serve until the store fails or the task is cancelled."""
@@ -246,7 +249,10 @@ class Leader:
             return
         if is_admitted:  # a worker sends no heartbeat while it sends any other message
             self.driver.core.registry.record_message(connection.name)
-        if isinstance(message, Registration):
+        if isinstance(message, RevisionReply):
+            if is_admitted:
+                self.acknowledgements.record_reply(connection.name, message.revision)
+        elif isinstance(message, Registration):
             if not is_admitted:
                 self._admit_worker(connection, message)
         elif isinstance(message, OwnRanges):  # it precedes the registration
@@ -256,9 +262,6 @@ class Leader:
                 self.shared.handle_message(connection.name, message)
         elif isinstance(message, OutputReply | DirectoryReply):
             self.jobs.outputs.record_reply(connection.name, message)
-        elif isinstance(message, RevisionReply):
-            if is_admitted:
-                self.acknowledgements.record_reply(connection.name, message.revision)
         elif isinstance(message, AttachmentRequest):
             connection.send_message(AttachmentChunk.from_request(message))
         elif isinstance(message, LeaderStateRequest):
@@ -272,7 +275,7 @@ class Leader:
     def drop_connection(self, connection: WorkerConnection) -> None:
         if self._admitted.get(connection.name) is connection:
             del self._admitted[connection.name]
-            self._outdated_workers.discard(connection.name)
+            self._outdated_workers.pop(connection.name, None)
             self.shared.remove_worker(connection.name)
             self.acknowledgements.record_disconnection()
             self.driver.handle_event(WorkerDisconnected(connection.name))
@@ -283,8 +286,10 @@ class Leader:
         One batch is sent now and one in each tick, so that no request waits for all of them.
         """
         if leader_state := self._update_leader_state():
-            for _ in range(min(len(self._outdated_workers), _BROADCAST_BATCH_SIZE)):
-                self._admitted[self._outdated_workers.pop()].send_message(leader_state)
+            size = _BUSY_BROADCAST_BATCH_SIZE if self.jobs.active else _BROADCAST_BATCH_SIZE
+            for worker in list(islice(self._outdated_workers, size)):
+                del self._outdated_workers[worker]
+                self._admitted[worker].send_message(leader_state)
 
     def prepare_snapshot(self, dataset: str, snapshot_id: str) -> None:
         """Start to assign a new snapshot's blocks, while the client submits the job for it."""
@@ -398,7 +403,7 @@ class Leader:
                 followed = self._live_terms.values()
                 self._is_failover |= all(map(self.repository.has_revision, followed))
             self.acknowledgements.record_connection(connection.name)
-            self._outdated_workers.add(connection.name)
+            self._outdated_workers[connection.name] = None
             self.shared.add_worker(connection.name, registration)
             if self.is_serving and registration.shared_datasets:  # before its first scan
                 self.shared.update_datasets()
@@ -454,8 +459,7 @@ class Leader:
         return has_majority and self.acknowledgements.can_confirm_store(self._reporting_workers)
 
     def _list_followers(self) -> set[str]:
-        get_liveness = self.driver.core.registry.get_liveness
-        return {name for name in self._admitted if get_liveness(name) is not Liveness.SILENT}
+        return set(self.driver.core.registry.list_workers(Liveness.READY, Liveness.LATE))
 
     def _has_messages_from_running_workers(self) -> bool:
         members = self.list_members()
@@ -478,7 +482,7 @@ class Leader:
             or job_ids != known.active_job_ids
         ):
             self._leader_state = LeaderState(store_revision, frozenset(job_ids))
-            self._outdated_workers = set(self._admitted)
+            self._outdated_workers |= dict.fromkeys(self._admitted)
             self._revision_file.record_revision(store_revision)
         return self._leader_state
 
@@ -486,7 +490,7 @@ class Leader:
         if isinstance(message, Scan):
             leader_state = self._update_leader_state()
             if leader_state and worker in self._outdated_workers:
-                self._outdated_workers.remove(worker)
+                del self._outdated_workers[worker]
                 message = replace(message, leader_state=leader_state)
         return self._admitted[worker].send_message(message)
 

@@ -25,8 +25,10 @@ from fewround.coordinator.relays.records import (
     CoordinatorRecord,
     Handshake,
     HeldReply,
+    Multicast,
     RelayedMessage,
-    RelayedTask,
+    RelayedTasks,
+    SentTasks,
     SharedRequest,
     SubtotalReply,
     SubtotalRequest,
@@ -41,7 +43,6 @@ from fewround.protocol.messages import (
     Contribution,
     Heartbeat,
     SummableContribution,
-    Task,
 )
 from fewround.tls import load_server_context
 
@@ -55,7 +56,6 @@ _UPLOAD_HEARTBEAT = memoryview(encode_value(Heartbeat(is_uploading=True)))
 _SUMMABLE_TAG = encode_value(SummableContribution.__struct_config__.tag)
 
 _decode_summable_reply = create_decoder(SummableContribution).decode
-_decode_task = create_decoder(Task).decode
 
 
 class Relay:
@@ -127,7 +127,12 @@ class Relay:
         await is_decided.wait()
 
     def _handle_record(self, record: CoordinatorRecord) -> None:
-        if isinstance(record, SharedRequest):
+        if isinstance(record, Multicast):
+            for recipient in filter(None, map(self._sockets.get, record.connection_ids)):
+                recipient.send_frame(record.content)
+        elif isinstance(record, RelayedTasks):
+            self._send_tasks(record)
+        elif isinstance(record, SharedRequest):
             self._request = record.request
         elif isinstance(record, Verdict):
             reply, is_decided = self._held_replies.pop(record.connection_id)
@@ -144,13 +149,15 @@ class Relay:
             with suppress(asyncio.InvalidStateError):  # its handler was cancelled
                 self._admissions.pop(record.connection_id).set_result(record.rejection)
         elif worker := self._sockets.get(record.connection_id):
-            if isinstance(record, RelayedTask):
-                task = replace(_decode_task(record.content), request=self._request)
-                worker.send_task(task)
-            elif isinstance(record, RelayedMessage):
-                worker.send_frame(record.content)
-            else:
-                worker.close()
+            worker.close()
+
+    def _send_tasks(self, record: RelayedTasks) -> None:
+        byte_count = sum(
+            worker.send_task(replace(task, request=self._request))
+            for connection_id, task in record.tasks
+            if (worker := self._sockets.get(connection_id))
+        )
+        self.channel.send_record(SentTasks(record.job_id, byte_count), 0, _HEARTBEAT_DELAY_SECONDS)
 
 
 def _find_summable_reply(content: bytes) -> Contribution | None:

@@ -23,16 +23,18 @@ from fewround.coordinator.relays.records import (
     ConnectionOpened,
     Handshake,
     HeldReply,
+    Multicast,
     RelayedMessage,
-    RelayedTask,
+    RelayedTasks,
     RelayRecord,
+    SentTasks,
     SharedRequest,
     SubtotalReply,
     SubtotalRequest,
     Verdict,
 )
 from fewround.protocol.codec import create_decoder, encode_value
-from fewround.protocol.messages import CoordinatorMessage, Task, Token
+from fewround.protocol.messages import CoordinatorMessage, Scan, Task, Token
 
 _TIMEOUT_SECONDS = 15.0, SILENT_SECONDS  # for the start, and for silence after it
 _CLEANUP_SECONDS = 1.0
@@ -54,6 +56,10 @@ class RelayProcess:
         self._check_worker = check_worker
         self._socket_sink: socket.socket | None = None
         self._request = Raw()
+        # The last record of each kind. It takes more recipients while it is the channel's last.
+        self._task_record = RelayedTasks("", [])
+        self._multicast = Multicast([], memoryview(b""))
+        self._multicast_message: CoordinatorMessage | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._open_tokens: set[Token] = set()  # of the relay's subtotals
         self._collections: dict[Token, asyncio.Future[Subtotal | None]] = {}
@@ -87,14 +93,28 @@ class RelayProcess:
                 return bool(socket.send_fds(self._socket_sink, [b"\0"], [accepted.fileno()]))
         return False
 
-    def send_task(self, connection_id: int, task: Task) -> int:
-        """Return the task's size. The tasks of an exchange share one copy of its request."""
+    def send_task(self, connection_id: int, task: Task) -> None:
+        """The tasks of an exchange share one record, and one copy of its request."""
         if task.request is not self._request and task.request != self._request:
             self._request = task.request
             self.channel.send_record(SharedRequest(task.request), len(task.request))
-        content = encode_value(replace(task, request=_NO_REQUEST))
-        self.channel.send_record(RelayedTask(connection_id, memoryview(content)), len(content))
-        return len(content) + len(task.request) - len(_NO_REQUEST)
+        item, record = (connection_id, replace(task, request=_NO_REQUEST)), self._task_record
+        if record is self.channel.last_record and record.job_id == task.token.job_id:
+            record.tasks.append(item)
+        else:
+            self._task_record = RelayedTasks(task.token.job_id, [item])
+            self.channel.send_record(self._task_record)
+
+    def send_message(self, connection_id: int, message: CoordinatorMessage) -> int:
+        """Return the size of `message`. Consecutive calls with one object share one record."""
+        record = self._multicast
+        if message is self._multicast_message and record is self.channel.last_record:
+            record.connection_ids.append(connection_id)
+        else:
+            record = Multicast([connection_id], memoryview(encode_value(message)))
+            self._multicast, self._multicast_message = record, message
+            self.channel.send_record(record, len(record.content))
+        return len(record.content)
 
     async def collect_subtotal(self, token: Token) -> Subtotal | None:
         """Return the sum of the exchange's accepted replies, or None once the relay has failed."""
@@ -143,6 +163,9 @@ class RelayProcess:
         if isinstance(record, RelayedMessage):
             if connection := self.connections.get(record.connection_id):
                 connection.handle_frame(record.content)
+        elif isinstance(record, SentTasks):
+            if leader := self._coordinator.leader:
+                leader.driver.count_bytes(record.job_id, record.byte_count)
         elif isinstance(record, HeldReply):
             self._decide_reply(record)
         elif isinstance(record, SubtotalReply):
@@ -175,10 +198,11 @@ class _RelayedConnection(WorkerConnection):
 
     def send_message(self, message: CoordinatorMessage) -> int:
         if isinstance(message, Task):
-            return self._relay.send_task(self._id, self._requests.pack_task(message))
-        content = self._encode_message(message)
-        self._relay.channel.send_record(RelayedMessage(self._id, memoryview(content)), len(content))
-        return len(content)
+            self._relay.send_task(self._id, self._requests.pack_task(message))
+            return 0  # `SentTasks` has its size
+        if isinstance(message, Scan):
+            message = self._deltas.pack_scan(message)
+        return self._relay.send_message(self._id, message)
 
     async def receive_messages(self, handle_message: HandleMessage) -> None:
         self._handle_message = handle_message

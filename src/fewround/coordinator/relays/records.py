@@ -4,7 +4,7 @@ from msgspec import Raw, Struct
 
 from fewround.coordinator.connections.worker_socket import Credentials, Rejection
 from fewround.coordinator.core.reply_sums import Subtotal
-from fewround.protocol.messages import Contribution, Token
+from fewround.protocol.messages import Contribution, Task, Token
 
 
 class _Record(Struct, array_like=True, tag=True, gc=False):
@@ -12,9 +12,16 @@ class _Record(Struct, array_like=True, tag=True, gc=False):
 
 
 class RelayedMessage(_Record):
-    """One encoded message, from or to a worker."""
+    """One encoded message from a worker."""
 
     connection_id: int
+    content: memoryview
+
+
+class Multicast(_Record):
+    """One encoded message for each of `connection_ids`."""
+
+    connection_ids: list[int]
     content: memoryview
 
 
@@ -42,16 +49,21 @@ class Admission(_Record):
 
 
 class SharedRequest(_Record):
-    """The `request` of each later `RelayedTask`."""
+    """The `request` of the tasks of each later `RelayedTasks`."""
 
     request: Raw
 
 
-class RelayedTask(_Record):
-    """An encoded `Task` without its request."""
+class RelayedTasks(_Record):
+    """Tasks of one job, without their request. `SentTasks` answers."""
 
-    connection_id: int
-    content: memoryview
+    job_id: str
+    tasks: list[tuple[int, Task]]  # each with its connection's id
+
+
+class SentTasks(_Record):
+    job_id: str
+    byte_count: int  # as the workers receive them
 
 
 class HeldReply(_Record):
@@ -81,14 +93,20 @@ class SubtotalReply(_Record):
 
 
 RelayRecord = (
-    RelayedMessage | ConnectionClosed | Handshake | ConnectionOpened | HeldReply | SubtotalReply
+    RelayedMessage
+    | ConnectionClosed
+    | Handshake
+    | ConnectionOpened
+    | SentTasks
+    | HeldReply
+    | SubtotalReply
 )
 CoordinatorRecord = (
-    RelayedMessage
+    Multicast
     | ConnectionClosed
     | Admission
     | SharedRequest
-    | RelayedTask
+    | RelayedTasks
     | Verdict
     | SubtotalRequest
 )
