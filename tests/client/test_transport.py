@@ -294,3 +294,25 @@ def test_invalid_configuration_names_the_file(tmp_path, settings):
     with pytest.raises(ClientError, match=r"cluster\.json") as failure:
         Client(path)
     assert failure.value.code == "invalid_configuration"
+
+
+def test_leader_whose_probes_outlast_a_search_and_a_connection_timeout_is_found(
+    tmp_path, monkeypatch, closed_url
+):
+    monkeypatch.setattr(transport, "SEARCH_SECONDS", 0.1)
+    monkeypatch.setattr(endpoint, "CONNECT_TIMEOUT_SECONDS", 0.3)
+    create_deployment(tmp_path, *parse_servers(["127.0.0.1"], None))
+    files = tmp_path / "coordinator-1"
+    context = load_server_context(files / "certificate.pem", files / "key.pem")
+
+    def setup_slowly(handler):
+        time.sleep(0.6)
+        handler.request = context.wrap_socket(handler.request, server_side=True)
+        StreamRequestHandler.setup(handler)
+
+    monkeypatch.setattr(StubHandler, "setup", setup_slowly)
+    with run_stub() as stub:
+        urls = stub.url.replace("http", "https"), closed_url
+        endpoints = [endpoint.Endpoint(url, str(tmp_path / "ca.pem")) for url in urls]
+        client = transport.Transport(endpoints, "token", 60, lambda _: None)
+        assert client.send_request("GET", "/v1/status") == (200, b"{}")

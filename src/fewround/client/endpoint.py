@@ -68,7 +68,10 @@ class Endpoint:
             on_connected(stream)
             if self._context is not None and idle_stream is None:
                 host = self._host.encode("ascii")
-                stream = self._context.wrap_socket(stream, server_hostname=host)
+                # The first write does the handshake, so it may take as long as a response.
+                stream = self._context.wrap_socket(
+                    stream, server_hostname=host, do_handshake_on_connect=False
+                )
             connection.sock = _PendingSocket(stream, on_pending, stall_timeout)
             connection.request(method, path, body, headers)
             response = connection.getresponse()

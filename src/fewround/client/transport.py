@@ -11,7 +11,7 @@ from fewround.client.errors import ClientError
 from fewround.client.validation import reword_validation_error
 
 PROBE_INTERVAL_SECONDS = 0.25
-SEARCH_SECONDS = 2.0
+SEARCH_SECONDS, MAXIMUM_SEARCH_SECONDS = 2.0, 16.0
 RETRY_SECONDS = 0.1
 MAXIMUM_BACKOFF_SECONDS = 2.0
 BACKOFF_SHARE = 0.1  # of the time already waited, which bounds the delay that a backoff adds
@@ -126,7 +126,8 @@ class Transport:
         """Probe all coordinators at once, so that a dead or paused one costs no time.
 
         A probe is repeated, since a standby may become the leader, but only after its response.
-        Otherwise the probes of many clients would keep a slow leader overloaded.
+        Otherwise the probes of many clients would keep a slow leader overloaded. The end of a
+        search cancels its probes, so each search of an outage is longer than the previous one.
         """
         import threading  # a command with one responsive coordinator never searches
         from queue import Empty, SimpleQueue
@@ -152,8 +153,10 @@ class Transport:
 
         for endpoint in self._endpoints:
             threading.Thread(target=repeat_probe, args=(endpoint,), daemon=True).start()
+        elapsed = time.monotonic() - outage.started_at
+        seconds = min(2 * elapsed, MAXIMUM_SEARCH_SECONDS, self._timeout - elapsed)
         try:
-            return leaders.get(timeout=SEARCH_SECONDS)
+            return leaders.get(timeout=max(seconds, SEARCH_SECONDS))
         except Empty:
             return None
         finally:
