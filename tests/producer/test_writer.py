@@ -281,10 +281,7 @@ def test_directory_has_the_latest_night_in_any_order(directory, order, is_concur
     assert len(list(directory.glob("_retained/*/month=1/*"))) == len(order)
 
 
-UNORDERED_NAMES = pytest.mark.xfail(strict=True, reason="nothing shows which night is later")
-
-
-@pytest.mark.parametrize("names", ["1234", pytest.param("badc", marks=UNORDERED_NAMES)])
+@pytest.mark.parametrize("names", ["1234", "badc", "dcba"])
 def test_retry_waits_for_the_failed_night_between_it_and_a_finished_one(directory, names):
     def write_night(index):
         options = {"previous": names[index - 1] if index else None}

@@ -86,7 +86,8 @@ class Journal:
     def list_detached_plans(self, previous: str | None) -> list[Plan]:
         """Return the plans that may follow this delivery, through one that is not finished.
 
-        Their names sort later, and their chain of `previous` ends at a name without a journal.
+        Their chain of `previous` ends at a name without a journal, and their names do not show
+        that they are earlier.
         """
         predecessors = self._read_predecessors()
 
@@ -96,13 +97,15 @@ class Journal:
                 names.append(remaining.pop(name))
             return names
 
+        def is_earlier(name: str) -> bool:
+            is_ordered = has_same_form(name, self._name)
+            return is_ordered and split_night_name(name) < split_night_name(self._name)
+
         linked = {None, self._name, *list_chain(previous)}
         return self._load_delivery_plans(
             name
             for name in predecessors.keys() - linked
-            if has_same_form(name, self._name)
-            and split_night_name(name) > split_night_name(self._name)
-            and linked.isdisjoint(list_chain(name))
+            if not is_earlier(name) and linked.isdisjoint(list_chain(name))
         )
 
     def _read_predecessors(self) -> dict[str, str | None]:

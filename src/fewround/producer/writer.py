@@ -309,7 +309,7 @@ class DeliveryWriter:
             if match_globs(globs, paths) or match_globs(other_globs, self._added_files):
                 raise ValueError(
                     f"Delivery {delivery.name!r} changes the same files as {self._header.name!r}, "
-                    "and its name sorts later, but the deliveries between them are not finished. "
+                    "and may be the later one, but the deliveries between them are not finished. "
                     "Write those first, the latest first. If it is an earlier, committed "
                     f"delivery, delete {JOURNAL_DIRECTORY}/{delivery.name}."
                 )
