@@ -265,10 +265,16 @@ def test_numeric_key_or_unix_time_is_no_night(nights, option):
     assert nights.run_night(3, count_rows(3), model="a")["row_count"] == 3 * ROW_COUNT
 
 
-UNNAMED_COMMIT = pytest.mark.xfail(strict=True, reason="a commit without a name has no order")
+def test_night_takes_an_unnamed_commit_only_with_its_parent(nights):
+    nights.write_file(2)
+    nights.commit_files(count_rows(2))
+    option = f"--parent={nights.describe_dataset()['snapshot']}"
+    assert option.replace("=", " ") in nights.run_night(2, count_rows(2), model="a", exit_code=3)
+    assert nights.run_night(2, count_rows(2), option, model="a")["row_count"] == 2 * ROW_COUNT
+    assert nights.run_night(3, count_rows(2), model="a")["row_count"] == 2 * ROW_COUNT
 
 
-@pytest.mark.parametrize("later", ["parent", "named", pytest.param("", marks=UNNAMED_COMMIT)])
+@pytest.mark.parametrize("later", ["parent", "named", ""])
 def test_delayed_night_is_refused_after_any_later_night(nights, later):
     options = count_rows(1), "--remove=1.parquet"
     nights.write_file(1, seed=3)
@@ -278,6 +284,7 @@ def test_delayed_night_is_refused_after_any_later_night(nights, later):
         )
     else:
         nights.commit_files(*options, *["--name=3"] * bool(later))
-    assert "sorts before" in nights.run_night(2, listed=[1], model="a", exit_code=3)
+    expected = "sorts before" if later else "not named like a night"
+    assert expected in nights.run_night(2, listed=[1], model="a", exit_code=3)
     labels = f'{{cause="refused_commit",dataset="{nights.dataset}"}} 1.0'
     assert labels.encode() in send_request(nights.cluster, "/metrics")[1]

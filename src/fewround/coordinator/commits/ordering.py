@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fewround.block_ids import ID_TYPE, pack_ids, unpack_ids
 from fewround.datasets.difference import Difference
+from fewround.datasets.list_resolver import has_all_hashes
 from fewround.datasets.obstacles import describe_path, report_examples
 from fewround.datasets.reverted_blocks import (
     RevertedBlocks,
@@ -18,7 +19,8 @@ from fewround.datasets.reverted_blocks import (
 )
 from fewround.protocol.api import CommitRequest
 from fewround.protocol.commit import Obstacle
-from fewround.protocol.deliveries import Addition, Delivery
+from fewround.protocol.deliveries import Addition, Delivery, DeliveryRecord
+from fewround.protocol.night_names import has_same_form
 from fewround.store.repository import Repository
 
 
@@ -55,7 +57,7 @@ async def check_order(
     # A producer may copy the latest id into its header, so only the option confirms kept blocks.
     if difference.request.stated_parent or (has_parent and has_full_list):
         return check._replace(obstacles=[])
-    obstacles = check.obstacles
+    obstacles = check.obstacles or _check_unordered_commit(difference)
     if not (obstacles or has_parent):
         obstacles = await _check_later_commits(repository, deliveries, difference)
     remedy = f"To commit it as it is, pass --parent {difference.dataset.latest_snapshot}."
@@ -85,6 +87,31 @@ def _check_reverts(
         obstacles += () if counts == {blocks.row_count} else found
         settled_ids |= block_ids
     return OrderCheck(obstacles, tuple(settled_reverts), pack_ids(sorted(settled_ids)).tobytes())
+
+
+def _check_unordered_commit(difference: Difference) -> list[Obstacle]:
+    """Return an obstacle if a night without hashes would only take a commit that has no order.
+
+    That commit may have this night's files, or those of a later night.
+    """
+    dataset, request = difference.dataset, difference.request
+    night, latest = request.night, dataset.latest_snapshot
+    if not night or difference.added or difference.dropped or has_all_hashes(request):
+        return []
+
+    def is_night(record: DeliveryRecord) -> bool:
+        is_named = record.has_stated_name or not record.is_resolved
+        return bool(record.night) or (is_named and has_same_form(record.name, night))
+
+    records = dataset.deliveries.values()
+    is_ordered = any(x.snapshot == latest and (x.reverts or is_night(x)) for x in records)
+    if is_ordered or not any(map(is_night, records)):
+        return []
+    message = (
+        f"Night {night!r} changes no file of snapshot {latest}, whose commit is not named like a "
+        "night. If this call is delayed, that snapshot may have a later night's files."
+    )
+    return [Obstacle("out_of_order", message)]
 
 
 async def _check_later_commits(
