@@ -96,9 +96,15 @@ def test_key_skips_the_name_of_another_submitters_delivery(dataset):
     assert resolve_key(record, "night@alice", "bob") == "night@alice"
 
 
-@pytest.mark.xfail(strict=True, reason="A key without an owner is the name of its delivery.")
 def test_administrators_key_skips_the_name_of_another_submitters_delivery(dataset):
-    assert resolve_key(commit_name_as_bob(dataset, "night"), "night", None) != "night"
+    assert resolve_key(commit_name_as_bob(dataset, "night"), "night", None) == "night~2"
+
+
+@pytest.mark.parametrize(("key", "expected"), [("night", "night"), ("night@bob", "night@bob~2")])
+def test_administrators_key_is_answered_only_by_a_shared_key(dataset, key, expected):
+    record = commit_name_as_bob(dataset, key)
+    deliveries = {key: replace(record.deliveries[key], has_stated_name=False)}
+    assert resolve_key(replace(record, deliveries=deliveries), key, None) == expected
 
 
 def test_removed_blocks_do_not_count_as_new_files(dataset):

@@ -21,9 +21,9 @@ def resolve_key(dataset: DatasetRecord, key: str, owner: str | None) -> str:
 
     def is_usable(name: str) -> bool:
         delivery = dataset.deliveries[name]
-        return not delivery.is_key_expired and (
-            owner is None or _is_owner(dataset, delivery, owner)
-        )
+        if owner is None:
+            return not delivery.is_key_expired and _has_shared_key(delivery, key)
+        return not delivery.is_key_expired and _is_owner(dataset, delivery, owner)
 
     if key in dataset.deliveries and is_usable(key):
         return key
@@ -46,6 +46,14 @@ def resolve_request_key(
     if request.idempotency_key is None:
         return request
     return replace(request, idempotency_key=resolve_key(dataset, request.idempotency_key, owner))
+
+
+def _has_shared_key(delivery: DeliveryRecord, key: str) -> bool:
+    """A named token has not shared a name that it has stated, nor a key of its own."""
+    if not delivery.submitter:
+        return True
+    is_key = delivery.is_resolved and not delivery.has_stated_name
+    return is_key and f"@{delivery.submitter}" not in key
 
 
 def _is_owner(dataset: DatasetRecord, delivery: DeliveryRecord, owner: str) -> bool:
