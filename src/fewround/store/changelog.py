@@ -68,6 +68,7 @@ def create_entry(
     submitter: str | None = None,
     request_id: str | None = None,
     deferred_comparison: DeferredComparison | None = None,
+    allow_repeats: tuple[str, ...] = (),
 ) -> LogEntry:
     """Return the entry that turns `previous` into `blocks`. `schema` is given if it changes."""
     previous, blocks = pack_blocks(previous), pack_blocks(blocks)
@@ -113,6 +114,7 @@ def create_entry(
         request_id=request_id,
         deferred_comparison=deferred_comparison,
         has_restored_blocks=has_restored_blocks,
+        allow_repeats=allow_repeats,
     )
     snapshots = dataset.snapshots | {snapshot_id: snapshot}
     dataset = replace(dataset, latest_snapshot=snapshot_id, snapshots=snapshots)

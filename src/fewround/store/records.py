@@ -172,6 +172,7 @@ class SnapshotRecord(Struct, frozen=True, array_like=True):
     )
     # It adds a block that an earlier snapshot has had. None if an earlier format has committed it.
     has_restored_blocks: bool | None = None
+    allow_repeats: tuple[str, ...] = ()  # the globs of its commit's deliveries
 
 
 class KeyedCommit(Struct, frozen=True, array_like=True):

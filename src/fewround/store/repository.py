@@ -141,6 +141,7 @@ class Repository(SnapshotRepository):
         request_id: str | None = None,
         row_identity: RowIdentity | None = None,
         deferred_comparison: DeferredComparison | None = None,
+        allow_repeats: tuple[str, ...] = (),
         table_state: TableState | None = None,
         committed_members: Collection[str] = (),
         shared: SharedLocation | None = None,
@@ -184,6 +185,7 @@ class Repository(SnapshotRepository):
             create_entry,
             *(dataset, previous, blocks, committed_ids, time.time(), schema, submitter, request_id),
             deferred_comparison,
+            allow_repeats,
         )
         committed_ids = await asyncio.to_thread(committed_ids.add_packed, entry.new_identities)
         audit = audit_write(  # here, because a cancelled job does not wait for this write

@@ -1,4 +1,4 @@
-"""Deliveries that the limits judge wrongly. The README lists them as known issues."""
+"""Deliveries whose effects hide each other. The README lists the expected failures."""
 
 import pandas as pd
 import pytest
@@ -82,7 +82,6 @@ def test_delivery_that_cancels_the_rate_change_of_a_held_one_stays_held(portfoli
     assert run_last_night(portfolio, 300_000) == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy replaces no held file")
 def test_copy_of_held_rows_stays_held_after_the_removal_of_their_files(portfolio):
     publish_history(portfolio)
     portfolio.run_delivery("2", rows := create_rows(2, 1500, rate=0), exit_code=3)

@@ -214,6 +214,7 @@ async def commit_dataset(
         request_id=request.request_id,
         row_identity=comparison.row_identity,
         deferred_comparison=comparison.deferred,
+        allow_repeats=tuple(dict.fromkeys(chain.from_iterable(difference.allowances.globs))),
         table_state=resolution.tables,
         committed_members=[worker for worker in members if changes.replicas.files.get(worker)],
         shared=location,

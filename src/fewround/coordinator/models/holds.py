@@ -2,7 +2,8 @@
 
 1. A result that breaks a limit opens a hold on each delivery that may be its cause.
 2. A hold covers every snapshot that may have that delivery's change. A commit that replaces held
-   blocks inherits it, so only a removal without a replacement undoes the change.
+   blocks, or that may repeat their rows, inherits it, so only a removal without a
+   replacement undoes the change.
 3. A hold stops its model, and each other model with limits that has not judged the delivery.
 4. An acceptance releases the held blocks that its snapshot has, and no others.
 5. A hold belongs to the dataset, and outlasts its model and its result.
@@ -28,6 +29,7 @@ class Step(NamedTuple):
     removed: Mapping[str, int]
     restored_ids: Set[str] = frozenset()  # those of `added` that an earlier snapshot has had
     is_legacy: bool = False  # a release before 0.7.0 committed it, and it changed no Delta table
+    repeating_ids: Set[str] = frozenset()  # those of `added` that `allow_repeats` matches
 
 
 @dataclass(slots=True)
@@ -63,10 +65,15 @@ class ChangeTrace:
         )
 
     def apply_step(self, sequence: int, step: Step) -> None:
-        """Follow a commit. Its new blocks may have the rows of any block that it removes."""
+        """Follow a commit. Its new blocks may have the rows of any block that it removes.
+
+        Those that may repeat rows may have the rows of any present block.
+        """
         removed_ids = self._present_ids.intersection(step.removed)
         if removed_ids and not self._has_ended_before_upgrade(step):
             self.suspect_ids.update(step.added.keys() - step.restored_ids)
+        if self._present_ids:
+            self.suspect_ids.update(step.repeating_ids - step.restored_ids)
         self._present_ids -= removed_ids
         self._present_ids |= self.suspect_ids.intersection(step.added)
         self.missing_ids.difference_update(step.added)

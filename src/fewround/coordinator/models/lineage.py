@@ -7,6 +7,7 @@ from itertools import filterfalse
 
 from fewround.coordinator.models import causes, records
 from fewround.coordinator.models.holds import ChangeTrace, Step, is_suspended
+from fewround.datasets.globs import match_globs
 from fewround.lru import LruCache
 from fewround.programs.refit.delivery_rates import DeliveryGroup
 from fewround.protocol.datasets import Snapshot
@@ -269,6 +270,9 @@ class Lineage:
             new_ids = await self._repository.load_new_ids(dataset.name, record.sequence)
             restored_ids = filterfalse(new_ids.__contains__, step.added)
             step = step._replace(restored_ids=await asyncio.to_thread(frozenset, restored_ids))
+        if record.allow_repeats:
+            ids = await asyncio.to_thread(_match_blocks, snapshot, step.added, record.allow_repeats)
+            step = step._replace(repeating_ids=ids)
         if record.has_restored_blocks is None:
             step = step._replace(is_legacy=not await asyncio.to_thread(_has_table, parent, step))
         self._steps.put_value(key, step)
@@ -333,6 +337,11 @@ def _select_additions(
 
 def _has_any_path(snapshot: Snapshot, block_ids: Iterable[str], paths: Set[str]) -> bool:
     return any(block and block.path in paths for block in map(snapshot.get_block, block_ids))
+
+
+def _match_blocks(snapshot: Snapshot, block_ids: Iterable[str], globs: Sequence[str]) -> Set[str]:
+    blocks = filter(None, map(snapshot.get_block, block_ids))
+    return frozenset(block.id for block in blocks if match_globs(globs, [block.path]))
 
 
 def _compare_snapshots(parent: Snapshot, snapshot: Snapshot) -> Step:
