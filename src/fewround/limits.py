@@ -14,6 +14,7 @@ MAXIMUM_ATTACHMENT_COUNT = 100  # the graphs, tables and components of a model
 MAXIMUM_ATTACHMENT_BYTES = 32 * 2**20  # compressed, of all attachments of a model
 MAXIMUM_UNPACKED_ATTACHMENT_BYTES = 128 * 2**20  # of one
 MAXIMUM_LABEL_LENGTH = 1_000
+MAXIMUM_LABEL_BYTES = 128 * 2**20  # in memory, of all factors of a job: about a million labels
 MAXIMUM_ROUND_COUNT = 200
 MAXIMUM_UNFINISHED_JOB_COUNT = 1_000
 MAXIMUM_MESSAGE_BYTES = 128 * 2**20

@@ -22,7 +22,7 @@ from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_WIDE_LEVEL_COUNT
 from fewround.programs.review import groupings
 from fewround.programs.review.description import describe_dataset
-from fewround.protocol.aggregate import Aggregate, merge_aggregates
+from fewround.protocol.aggregate import list_label_limits, merge_aggregates, unpack_result
 from fewround.protocol.api import DescriptionSubmission
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import run_exchange
@@ -59,16 +59,16 @@ async def test_at_most_three_fits_of_1999_parameters_start_together(tmp_path):
     assert started_count <= 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limit follows the whole union")
 def test_union_of_labels_stops_growing_beyond_the_level_limit():
-    sums, count = ReplySums(0), MAXIMUM_WIDE_LEVEL_COUNT // 2
-    replies = [Aggregate(labels={"a": set(range(x * count, (x + 1) * count))}) for x in range(5)]
+    sums = ReplySums(0, list_label_limits(LEVELS_REQUEST.create_result()))
+    count = MAXIMUM_WIDE_LEVEL_COUNT // 2
+    replies = [compute_levels(np.arange(x * count, (x + 1) * count)) for x in range(5)]
     for index, reply in enumerate(replies):
         sums.add_reply(Contribution(Token(1, "job", 0, ""), index, 1, 0.0, reply), 0)
-    assert sum(len(reply.labels.get("a", ())) for reply in replies) <= 2 * MAXIMUM_WIDE_LEVEL_COUNT
+    result = unpack_result(merge_aggregates(replies), LEVELS_REQUEST.create_result())
+    assert len(result.summaries[0].levels) == MAXIMUM_WIDE_LEVEL_COUNT + 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cache counts entries, not bytes")
 def test_labels_beyond_the_level_limit_are_not_cached():
     parts = np.array_split(np.arange(MAXIMUM_WIDE_LEVEL_COUNT + 1), 2)
     cache = LevelsCache()
@@ -77,16 +77,14 @@ def test_labels_beyond_the_level_limit_are_not_cached():
     assert not is_cached
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only two-way cells count")
 def test_one_way_tables_count_toward_the_cell_limit(monkeypatch):
-    monkeypatch.setattr(groupings, "MAXIMUM_CELL_COUNT", 10)
+    monkeypatch.setattr(groupings, "MAXIMUM_TOTAL_CELL_COUNT", 10)
     table = create_table(**{name: list("pqrstuvw") for name in "abc"})
     program = describe_dataset(DescriptionSubmission(dataset="claims", by=("a", "b", "c")))
     with pytest.raises(RefusalError, match="cells"):
         run_program(program, [create_source(table)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="binding precedes the admission")
 @run_in_event_loop
 async def test_queued_job_does_not_bind_its_design_from_cached_levels():
     cache, bound_levels = LevelsCache(), []

@@ -13,7 +13,8 @@ import dataclasses
 import functools
 import math
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
+from itertools import zip_longest
 from typing import Any, TypeVar, cast
 
 import numpy as np
@@ -22,6 +23,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fewround.errors import ReasonCode
+from fewround.limits import MAXIMUM_LABEL_BYTES
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.hash_samples import HashSample
 from fewround.protocol.sparse_sums import BlockPattern, RunningSum, drop_zero_blocks
@@ -33,6 +35,7 @@ Result = TypeVar("Result")
 NO_SUMS = np.zeros(0)
 _SEQUENTIAL_ADDEND_LIMIT = 16
 _LABEL_BYTES = 128
+_LIMIT_KEY = "label_limit"
 _NO_MAXIMUM = -sys.float_info.max  # messages have no infinities
 
 
@@ -44,6 +47,14 @@ class DataError(Struct, frozen=True):
     problem: str  # a complete sentence, with a hint, that is the same for every block
     block_id: str = ""  # empty if the problem is not specific to a block
     row_count: int = 0
+
+
+EXCESS_LABELS = DataError(
+    "limit_exceeded",
+    "",
+    f"The labels of all factors together exceed the limit of {MAXIMUM_LABEL_BYTES >> 20} MiB, which"
+    " is about a million labels. Use fewer columns that have tens of thousands of levels.",
+)
 
 
 @dataclasses.dataclass(slots=True)
@@ -83,10 +94,26 @@ class Aggregate(Struct, array_like=True):
 
     def estimate_bytes(self) -> int:
         """Return about the memory of its sums and labels."""
-        return self.sums.nbytes + _LABEL_BYTES * sum(map(len, self.labels.values()))
+        return self.sums.nbytes + sum(map(measure_labels, self.labels.values()))
 
     def is_finite(self) -> bool:
         return bool(np.isfinite(self.sums).all()) and all(map(math.isfinite, self.maxima))
+
+
+def measure_labels(labels: Collection[Label]) -> int:
+    """Return about the memory of a set of `labels`, in bytes."""
+    return _LABEL_BYTES * len(labels) + sum(len(x) for x in labels if isinstance(x, str))
+
+
+def limit_labels(count: int) -> dict[str, int]:
+    """Return the metadata of a field whose sets may omit labels once they have over `count`."""
+    return {_LIMIT_KEY: count}
+
+
+def list_label_limits(template: object) -> dict[str, int]:
+    """Return each count of `limit_labels`, by the part of its labels' keys before the colon."""
+    limits = enumerate(_iterate_label_limits(template, None))
+    return {str(index): limit for index, limit in limits if limit is not None}
 
 
 def pack_result(result: object) -> Aggregate:
@@ -190,6 +217,20 @@ def _iterate_leaves(node: Any) -> Iterator[Any]:
         yield node
     for child in children or ():
         yield from _iterate_leaves(child)
+
+
+@functools.cache
+def _list_field_limits(node_type: type) -> tuple[int | None, ...]:
+    fields = dataclasses.fields(node_type) if dataclasses.is_dataclass(node_type) else ()
+    return tuple(item.metadata.get(_LIMIT_KEY) for item in fields)
+
+
+def _iterate_label_limits(node: Any, limit: int | None) -> Iterator[int | None]:
+    if (children := _list_children(node)) is None:
+        yield limit
+        return
+    for child, child_limit in zip_longest(children, _list_field_limits(node.__class__)):
+        yield from _iterate_label_limits(child, child_limit)
 
 
 def _replace_leaves(node: Any, leaves: Iterator[Any]) -> Any:

@@ -26,6 +26,8 @@ _DEADLINE_FACTOR = 2
 _ROUND_SHARE = 0.25
 _MINIMUM_SHARE = 0.05  # of a job, and of an exchange on samples
 
+_Reasons = dict[tuple[str, str], Reason | None]  # by `_get_snapshot_key`
+
 
 @dataclass(slots=True, eq=False)
 class _Entry:
@@ -86,35 +88,50 @@ class Admission:
     def iterate_jobs(self) -> Iterator[tuple[JobRun, bool]]:
         """Yield each job in order, and whether it may start or continue, which the caller does."""
         running_works: list[float] = []  # sorted
-        shared_reasons = self._find_shared_delays()
+        # Jobs that wait for memory keep new ones from starting, but not those that hold it.
+        waiting_works: list[float] = []
+        shared_reasons, waiter_reasons = self._find_shared_delays()
         for entry in sorted(self._entries.values(), key=_get_order):
             run = entry.run
-            may_share = shared_reasons and not (run.is_started or run.job.is_commit)
-            run.shared_delay_reason = (
-                shared_reasons.get(_get_snapshot_key(run)) if may_share else None
-            )
+            reasons = waiter_reasons if run.waits_for_memory else shared_reasons
+            may_share = reasons and _may_share_delay(run)
+            run.shared_delay_reason = reasons.get(_get_snapshot_key(run)) if may_share else None
             running_count = bisect(running_works, _WORK_RATIO * entry.work)
+            if waiting_works and not (run.is_started or run.job.is_commit):
+                running_count += bisect(waiting_works, _WORK_RATIO * entry.work)
             yield run, running_count < MAXIMUM_RUNNING_JOB_COUNT and not run.shared_delay_reason
             if run.is_started and not (run.delay_reason or run.is_paused):
                 insort(running_works, entry.work)
+            elif run.waits_for_memory and not run.delay_reason:
+                insort(waiting_works, entry.work)
 
-    def _find_shared_delays(self) -> dict[tuple[str, str], Reason | None]:
-        """Return the reason of delay of each snapshot on which no more jobs may start."""
+    def _find_shared_delays(self) -> tuple[_Reasons, _Reasons]:
+        """Return the reasons of delay for the jobs that would start, and that wait for memory.
+
+        The latter wait for delayed jobs, so their timeouts would otherwise add up.
+        """
         runs = [entry.run for entry in self._entries.values()]
         delayed = [run for run in runs if run.delay_reason and run.lacks_holders()]
-        if len(delayed) < MAXIMUM_RUNNING_JOB_COUNT:
-            return {}
-        waiting = {_get_snapshot_key(run): run for run in runs if not run.is_started}
-        reasons = {}
+        waiter_count = sum(run.waits_for_memory for run in runs) if delayed else 0
+        if len(delayed) < MAXIMUM_RUNNING_JOB_COUNT and not waiter_count:
+            return {}, {}
+        waiting = {_get_snapshot_key(run): run for run in runs if _may_share_delay(run)}
+        reasons: _Reasons = {}
+        waiter_reasons: _Reasons = {}
         for key, run in waiting.items():
-            blocked = [x for x in delayed if x.lacks_rows_of(run.job.snapshot)]
-            if len(blocked) >= MAXIMUM_RUNNING_JOB_COUNT:
+            if blocked := [x for x in delayed if x.lacks_rows_of(run.job.snapshot)]:
                 nearest = next((x for x in blocked if _get_snapshot_key(x) == key), blocked[0])
-                reasons[key] = nearest.describe_shared_delay(run.job.snapshot)
-        return reasons
+                waiter_reasons[key] = nearest.describe_shared_delay(run.job.snapshot)
+                if len(blocked) + waiter_count >= MAXIMUM_RUNNING_JOB_COUNT:
+                    reasons[key] = waiter_reasons[key]
+        return reasons, waiter_reasons
 
     def _advance_time(self, work: float) -> None:
         self._virtual_time += work / len({x.run.job.client for x in self._entries.values()})
+
+
+def _may_share_delay(run: JobRun) -> bool:
+    return run.waits_for_memory or not (run.is_started or run.job.is_commit)
 
 
 def _get_snapshot_key(run: JobRun) -> tuple[str, str]:

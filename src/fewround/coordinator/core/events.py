@@ -116,6 +116,8 @@ class ExchangeRequested(Struct, frozen=True, kw_only=True):
     new_block_ids: frozenset[str] = frozenset()  # see `Exchange`
     measures_speed: bool = True  # False if workers may answer without reading their rows
     allows_subtotals: bool = False  # whether the requester collects `ResumeProgram.subtotals`
+    label_limits: Mapping[str, int] = {}  # see `list_label_limits`
+    holds_replies: bool = True  # False adds them on arrival, since the leader lacks the memory
     rank: tuple[int, float] = (0, 0.0)  # of its tasks; the core sets it
 
 
@@ -124,6 +126,7 @@ class JobPaused(Struct, frozen=True):
 
     job_id: str
     is_paused: bool
+    waits_for_memory: bool = False  # only a job that has started may then take its slot
 
 
 class PriorityRaised(Struct, frozen=True):

@@ -68,7 +68,7 @@ class ExchangeRun:
         self.failure_messages: dict[str, str] = {}  # by worker
         self.excluded_workers: Set[str] = frozenset()  # see `JobOpened.list_excluded_workers`
         self.rows_per_second: dict[str, float] = {}
-        self.sums = ReplySums(request.reply_shape[0])
+        self.sums = ReplySums(request.reply_shape[0], request.label_limits, request.holds_replies)
         self._policy = StragglerPolicy(
             request, job.snapshot.row_count, job.is_commit, registry, locations
         )

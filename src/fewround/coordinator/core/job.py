@@ -56,7 +56,7 @@ class JobRun:
         self.exchange: ExchangeRun | None = None
         self.request: ExchangeRequested | None = None  # of the exchange that is planned or open
         self.is_started = False
-        self.is_paused = False  # see `JobPaused`
+        self.is_paused = self.waits_for_memory = False  # see `JobPaused`
         self.is_admitted = True
         self.delay_reason: Reason | None = None
         # Of other jobs that lack its rows. It keeps the job from starting and taking memory.

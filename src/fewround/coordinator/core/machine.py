@@ -134,6 +134,7 @@ class Core:
                 self._request_exchange(event)
             case JobPaused(job_id, is_paused) if job_id in self.jobs:
                 self.jobs[job_id].is_paused = is_paused
+                self.jobs[job_id].waits_for_memory = event.waits_for_memory
             case PriorityRaised(job_id, priority) if job_id in self.jobs:
                 run = self.jobs[job_id]
                 run.job = replace(run.job, priority=priority)

@@ -1,15 +1,20 @@
 """The sums of an exchange's accepted replies, in bounded memory, here or in relays."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import Protocol
 
-from fewround.protocol.aggregate import NO_SUMS, Aggregate, Label
+from fewround.limits import MAXIMUM_LABEL_BYTES
+from fewround.protocol.aggregate import EXCESS_LABELS, NO_SUMS, Aggregate, Label, measure_labels
 from fewround.protocol.messages import Contribution, Token
 from fewround.protocol.sparse_sums import RunningSum
 
 # Beyond this size, sums are added as they arrive, so their last bits depend on that order.
 _MAXIMUM_HELD_BYTES = 2**28
-_MAXIMUM_HELD_LABEL_COUNT = 1000  # of one reply; more are united with others on arrival
+_MAXIMUM_HEDGE_BYTES = 2**26
+_MINIMUM_HEDGE_COUNT = 2
+_MAXIMUM_HELD_LABEL_COUNT = 256  # of one reply; more are united with others on arrival
 
 
 class Subtotal(Aggregate):
@@ -58,19 +63,34 @@ def get_reply_shape(reply: Contribution) -> tuple[int, int]:
     return reply.held.size if isinstance(reply, HeldContribution) else size, maximum_count
 
 
+def estimate_held_bytes(size: int, reply_count: int) -> int:
+    """Return the most that an exchange holds of `reply_count` replies with `size` sums each."""
+    return min(8 * size * reply_count, _MAXIMUM_HELD_BYTES)
+
+
 class ReplySums:
-    def __init__(self, size: int) -> None:
+    def __init__(
+        self, size: int, label_limits: Mapping[str, int] = {}, holds_replies: bool = True
+    ) -> None:
+        """`label_limits` is a result of `list_label_limits`."""
         self._size = size
+        self._label_limits = label_limits
+        self._label_bytes = 0  # of the sets that have a limit
+        self._maximum_held_bytes = _MAXIMUM_HELD_BYTES if holds_replies else 0
         self._held: list[Aggregate] = []
         self._held_bytes = 0
         self._total: RunningSum | None = None
         self._carrier: Aggregate | None = None  # the reply that finally gets the total
         self._subtotals: dict[SummingNode, ExpectedSubtotal] = {}
-        self._labels: dict[str, set[Label]] | None = None  # of the reply that gets later ones
+        self._label_carrier: Aggregate | None = None  # the reply that gets the others' labels
 
     def exceeds_memory(self, reply_count: int) -> bool:
         """Return whether this many dense replies would be added as they arrive."""
-        return 8 * self._size * reply_count > _MAXIMUM_HELD_BYTES
+        return 8 * self._size * reply_count > self._maximum_held_bytes
+
+    def get_hedge_limit(self) -> int:
+        """Return how many whole replies of hedges the exchange may keep at once."""
+        return max(_MAXIMUM_HEDGE_BYTES // (8 * self._size + 1), _MINIMUM_HEDGE_COUNT)
 
     def add_reply(self, reply: Contribution, outstanding_count: int) -> None:
         """Hold an accepted `reply`, or take its sums. `outstanding_count` more are expected."""
@@ -86,7 +106,8 @@ class ReplySums:
         self._held.append(aggregate)
         self._held_bytes += aggregate.sums.nbytes
         if self._total is None:
-            if self._held_bytes + outstanding_count * aggregate.sums.nbytes <= _MAXIMUM_HELD_BYTES:
+            expected_bytes = self._held_bytes + outstanding_count * aggregate.sums.nbytes
+            if expected_bytes <= self._maximum_held_bytes:
                 return
             self._total, self._carrier = RunningSum(self._size), aggregate
         while self._held:
@@ -101,9 +122,19 @@ class ReplySums:
         return list(self._subtotals.values())
 
     def _take_labels(self, aggregate: Aggregate) -> None:
-        if self._labels is None:
-            self._labels = aggregate.labels
-            return
-        for name, labels in aggregate.labels.items():
-            self._labels.setdefault(name, set()).update(labels)
-        aggregate.labels = {}
+        """A set with a limit stops growing just beyond it, which the program then notices."""
+        carrier = self._label_carrier = self._label_carrier or aggregate
+        sets, aggregate.labels = aggregate.labels, {}
+        for name, labels in sets.items() if not carrier.errors else ():
+            union: set[Label] = carrier.labels.setdefault(name, set())
+            if (limit := self._label_limits.get(name.partition(":")[0])) is None:
+                union |= labels
+                continue
+            added = labels & {None} - union
+            if len(union) <= limit:
+                added.update(islice(labels - union, limit + 1 - len(union)))
+            self._label_bytes += measure_labels(added)
+            if self._label_bytes > MAXIMUM_LABEL_BYTES:
+                carrier.labels, carrier.errors = {}, [EXCESS_LABELS]
+                return
+            union |= added

@@ -18,6 +18,11 @@ from fewround.coordinator.core.events import (
     ResumeProgram,
 )
 from fewround.coordinator.driver import Driver
+from fewround.coordinator.jobs.job_memory import (
+    JobMemory,
+    estimate_label_bytes,
+    estimate_request_bytes,
+)
 from fewround.coordinator.jobs.levels_cache import LevelsCache, get_cached_request
 from fewround.coordinator.jobs.resumption.exchange_log import ExchangeLog
 from fewround.coordinator.manifests.documents import ExchangeRecord
@@ -32,6 +37,7 @@ from fewround.protocol.aggregate import (
     NO_SUMS,
     Aggregate,
     compact_aggregate,
+    list_label_limits,
     merge_aggregates,
     pack_result,
 )
@@ -62,8 +68,14 @@ class Execution:
         log: ExchangeLog,
         is_committed: asyncio.Event | None = None,
         publish_files: Callable[[PublicationRequest], Awaitable[Publication]] | None = None,
+        initial_bytes: int = 0,
     ) -> None:
-        """Until `is_committed` is set, the job runs its exchanges, but does not end."""
+        """Until `is_committed` is set, the job runs its exchanges, but does not end.
+
+        `initial_bytes` is the memory of the program's first step.
+        """
+        self._initial_bytes = initial_bytes
+        self._memory = JobMemory(driver, job.job_id, job.priority)
         self._is_committed = is_committed
         self._publish_files = publish_files
         self._driver = driver
@@ -78,6 +90,7 @@ class Execution:
         self.records: list[ExchangeRecord] = []
         self.fit: FitResult | None = None  # as the program has returned it
         self._phase = "holders"
+        self._reply_shape, self._label_limits = (0, 0), dict[str, int]()  # of the present exchange
         self._round_count = self._replayed_bytes = 0
         self._is_open = self._is_computing = False
 
@@ -89,7 +102,7 @@ class Execution:
         if run is None:
             return status
         covered = run.exchange.covered_row_count if run.exchange else 0
-        is_queued = not run.is_started and not run.scan.pending
+        is_queued = run.waits_for_memory or not (run.is_started or run.scan.pending)
         return replace(
             status,
             status="delayed" if run.delay_reason else "queued" if is_queued else "running",
@@ -107,10 +120,8 @@ class Execution:
         try:
             await wait_for_turn()
             await self._log.load_exchanges()
-            # The first tasks then follow the scan's requests at once, and not behind its replies.
-            step = await self._resume_program(None)
             self._open_job(self._job)
-            return await self._run_program(step, wait_for_turn)
+            return await self._run_program(wait_for_turn)
         except BaseException:
             self.close_job()
             raise
@@ -137,6 +148,7 @@ class Execution:
     def raise_priority(self, priority: int) -> None:
         if priority > self._job.priority:
             self._job = replace(self._job, priority=priority)
+            self._memory.reservation.priority = priority
             self._driver.handle_event(PriorityRaised(self._job.job_id, priority))
 
     @contextmanager
@@ -149,12 +161,13 @@ class Execution:
             self._driver.handle_event(JobPaused(self._job.job_id, is_paused=False))
 
     def close_job(self) -> None:
+        self._memory.release_bytes()
         if self._is_open:
             self._is_open = False
             metrics.WORKER_BYTES.inc(self._driver.byte_counts[self._job.job_id])
             self._driver.close_job(self._job.job_id)
 
-    async def _run_program(self, step: Exchange | Result, wait_for_turn: WaitForTurn) -> Result:
+    async def _run_program(self, wait_for_turn: WaitForTurn) -> Result:
         job, snapshot = self._job, self._job.snapshot
         start_time = time.perf_counter()
         await self._wait_for_start()
@@ -168,6 +181,10 @@ class Execution:
             raise RefusalError("invalid_value", message, [snapshot.dataset])
 
         records = self.records
+        await wait_for_turn()
+        self._memory.reservation.raise_priority = self.raise_priority
+        await self._memory.reserve_bytes(self._initial_bytes)
+        step = await self._resume_program(None)
         while isinstance(step, Exchange):
             reply = await self._collect_reply(step)
             await wait_for_turn()
@@ -211,7 +228,7 @@ class Execution:
     async def _wait_for_start(self) -> None:
         """Wait for the admission, and then for as long as an equal job computes the result."""
         await self._driver.wait_for_start(self._job.job_id)
-        while not self._log.replayed_count and self._find_equal_execution():
+        while not self._log.has_replayable_exchanges and self._find_equal_execution():
             self.close_job()  # so that it takes no slot of a running job
             while other := self._find_equal_execution():
                 self.followed_execution = other
@@ -231,15 +248,26 @@ class Execution:
         return None
 
     def _open_job(self, job: JobOpened) -> None:
-        self._driver.open_job(replace(job, first_exchange_index=len(self.records)))
+        first_index = self._log.count_replayable_records()
+        self._driver.open_job(replace(job, first_exchange_index=first_index))
         self._is_open = True
 
     async def _resume_program(self, reply: Aggregate | None) -> Exchange | Result:
         """Return the next step for which neither an earlier leader nor job has left a reply."""
         while True:
+            if reply is not None:
+                await self._memory.reserve_bytes(estimate_label_bytes(reply, self._label_limits))
             replies = None if reply is None else [reply]  # the program gets a copy
             step = await asyncio.to_thread(resume_program, self._program, replies, self.snapshot)
-            if not isinstance(step, Exchange) or (reply := self._find_reply(step)) is None:
+            if not isinstance(step, Exchange):
+                return step
+            template = step.request.create_result()
+            self._reply_shape = pack_result(template).shape
+            self._label_limits = list_label_limits(template)
+            del template, replies, reply
+            sum_count = self._reply_shape[0]
+            await self._memory.reserve_bytes(estimate_request_bytes(step.request, sum_count))
+            if (reply := self._find_reply(step)) is None:
                 return step
 
     def _find_reply(self, exchange: Exchange) -> Aggregate | None:
@@ -268,8 +296,10 @@ class Execution:
             self._phase = exchange.name
             with self.release_slot():
                 return pack_result(await self._publish_files(exchange.request))
-        self.records.append(record := await self._run_exchange(exchange))
-        reply, compact = await asyncio.to_thread(_merge_replies, record.result)
+        with self._memory.hold_replies(self._reply_shape[0], len(self._members)):
+            record = await self._memory.wait_for_exchange(self._run_exchange(exchange))
+            self.records.append(record)
+            reply, compact = await asyncio.to_thread(_merge_replies, record.result)
         if not reply.errors:
             self._log.add_exchange(exchange, record.result.token.digest, compact, record)
         if levels := get_cached_request(exchange):
@@ -307,7 +337,9 @@ class Execution:
                 job_id=job_id,
                 request=request,
                 digest=self._compute_digest(exchange, request),
-                reply_shape=pack_result(exchange.request.create_result()).shape,
+                reply_shape=self._reply_shape,
+                label_limits=self._label_limits,
+                holds_replies=self._memory.holds_replies,
                 accepts_quorum=exchange.accepts_quorum,
                 quorum_share=exchange.quorum_share,
                 block_ids=exchange.block_ids,
@@ -329,4 +361,5 @@ def _merge_replies(result: ResumeProgram) -> tuple[Aggregate, Aggregate]:
     reply = merge_aggregates([entry.aggregate for entry in result.contributions])
     for entry in result.contributions:
         entry.aggregate.sums, entry.aggregate.pattern = NO_SUMS, None  # the records outlive them
+        entry.aggregate.labels = {}
     return reply, compact_aggregate(reply)

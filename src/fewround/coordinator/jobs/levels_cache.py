@@ -5,6 +5,7 @@ A snapshot is immutable, so a formula whose inputs have all been bound needs no 
 
 from typing import Any
 
+from fewround.limits import MAXIMUM_WIDE_LEVEL_COUNT
 from fewround.lru import LruCache
 from fewround.passes.binding.level_entries import join_entries, list_entry_keys, split_result
 from fewround.passes.binding.levels import LevelsRequest, LevelsResult
@@ -14,7 +15,8 @@ from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange
 
-_MAXIMUM_ENTRY_COUNT = 1024
+_MAXIMUM_ENTRY_BYTES = 2**26  # of all entries
+_MINIMUM_ENTRY_BYTES = 2**14
 _MAXIMUM_REPLY_BYTES = 2**25
 _KEY_BYTES = 64
 
@@ -33,7 +35,7 @@ class LevelsCache:
     """An entry is the result of a `LevelsRequest` with one query or none."""
 
     def __init__(self) -> None:
-        self._entries = LruCache[bytes, LevelsResult](_MAXIMUM_ENTRY_COUNT)
+        self._entries = LruCache[bytes, LevelsResult](_MAXIMUM_ENTRY_BYTES, _count_entry_bytes)
         self._replies = LruCache[tuple[str, str, bytes], Aggregate](
             _MAXIMUM_REPLY_BYTES, _count_bytes
         )
@@ -61,7 +63,12 @@ class LevelsCache:
         keys = list_entry_keys(request, snapshot.dataset, snapshot.id)
         entries = split_result(request, unpack_result(reply, request.create_result()))
         for entry_key, entry in zip(keys, entries, strict=True):
-            self._entries.put_value(entry_key, entry)
+            if all(len(x.levels) <= MAXIMUM_WIDE_LEVEL_COUNT for x in entry.summaries):
+                self._entries.put_value(entry_key, entry)
+
+
+def _count_entry_bytes(entry: LevelsResult) -> int:
+    return _MINIMUM_ENTRY_BYTES + pack_result(entry).estimate_bytes()
 
 
 def _count_bytes(reply: Aggregate) -> int:

@@ -24,6 +24,7 @@ from fewround.coordinator.jobs.early_run import EarlyRun
 from fewround.coordinator.jobs.equal_jobs import EqualJobs, compute_sharing_key
 from fewround.coordinator.jobs.execution import Execution
 from fewround.coordinator.jobs.job_commits import JobCommits
+from fewround.coordinator.jobs.job_memory import estimate_fit_bytes
 from fewround.coordinator.jobs.job_results import JobResults
 from fewround.coordinator.jobs.job_submissions import (
     JobSubmissions,
@@ -389,7 +390,15 @@ class JobService:
         levels = self._levels if kind.uses_cached_levels else LevelsCache()
         log = ExchangeLog(repository, self._log_budget, self.attempts, status.job_id, snapshot)
         execution = Execution(
-            self._driver, job, program, set(members), levels, log, is_committed, publish_files
+            self._driver,
+            job,
+            program,
+            set(members),
+            levels,
+            log,
+            is_committed,
+            publish_files,
+            estimate_fit_bytes(fits.values()),
         )
         self.active[status.job_id].execution = execution
         result = await self._equal_jobs.run_job(

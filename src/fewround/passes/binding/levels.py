@@ -27,7 +27,12 @@ from fewround.columns.operations import (
 )
 from fewround.errors import abbreviate_names
 from fewround.expressions.nodes import list_columns, resolve_alternatives
-from fewround.limits import MAXIMUM_LABEL_LENGTH, MAXIMUM_LEVEL_COUNT, MAXIMUM_WIDE_LEVEL_COUNT
+from fewround.limits import (
+    MAXIMUM_LABEL_BYTES,
+    MAXIMUM_LABEL_LENGTH,
+    MAXIMUM_LEVEL_COUNT,
+    MAXIMUM_WIDE_LEVEL_COUNT,
+)
 from fewround.model.design.design import EncodedBatch, Input, Roles
 from fewround.model.design.selection import ColumnPlan, Selection
 from fewround.model.families.families import Family, get_family
@@ -35,7 +40,15 @@ from fewround.passes.contract import ColumnRequest
 from fewround.passes.magnitudes import Magnitudes, sample_logarithms
 from fewround.passes.sparse_rows import select_counts
 from fewround.passes.zone_rules import list_zone_rules
-from fewround.protocol.aggregate import DataError, FloatArray, Label, Range
+from fewround.protocol.aggregate import (
+    EXCESS_LABELS,
+    DataError,
+    FloatArray,
+    Label,
+    Range,
+    limit_labels,
+    measure_labels,
+)
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.specification import ModelSpecification
 
@@ -43,6 +56,7 @@ _SAMPLE_ROW_COUNT = 256  # per batch, for `total` and `square_total`, which only
 _MERGED_SAMPLE_ROW_COUNT = 2**16  # the same for merged rows, whose batches are few
 _NAMED_LABEL_COUNT = 10
 _INFINITIES = (math.inf, -math.inf)
+_LEVEL_LIMIT = limit_labels(MAXIMUM_WIDE_LEVEL_COUNT + 1)  # null is no level
 
 
 class InputQuery(Struct, frozen=True):
@@ -71,12 +85,12 @@ def resolve_roles(roles: Roles, column_names: Container[str]) -> Roles:
 
 @dataclass(slots=True)
 class InputSummary:
-    levels: set[Label] = field(default_factory=set)  # of a factor, with None for null
+    levels: set[Label] = field(default_factory=set, metadata=_LEVEL_LIMIT)  # with None for null
     kinds: set[Label] = field(default_factory=set)
     extremes: Range = field(default_factory=Range)  # of a number
     total: float = 0.0  # this and `square_total` are estimates
     square_total: float = 0.0
-    float32_labels: set[Label] = field(default_factory=set)  # see `Factor`
+    float32_labels: set[Label] = field(default_factory=set, metadata=_LEVEL_LIMIT)  # see `Factor`
     truncation_count: int = 0  # positive if `levels` omits some labels, which a fallback allows
     magnitudes: Magnitudes = field(default_factory=Magnitudes)  # only for the kind "magnitude"
 
@@ -203,6 +217,7 @@ class _Profiler:
         self._family = get_family(request.specification) if request.specification else None
         self._plans: dict[frozenset[str], tuple[ColumnPlan, list[Input]]] = {}
         self._oversized: set[int] = set()
+        self._label_bytes = 0
         self._column_names = request.list_columns()
 
     def _get_plan(self, batch: Batch) -> tuple[ColumnPlan, list[Input]]:
@@ -279,7 +294,7 @@ class _Profiler:
             self._add_statistics(index, column, counts)
 
     def _add_levels(self, selection: Selection, index: int, item: Input, column: Column) -> None:
-        if index in self._oversized:
+        if index in self._oversized or self._label_bytes > MAXIMUM_LABEL_BYTES:
             return
         selection.check_labels(item, column)
         column = index_column(column)
@@ -306,6 +321,9 @@ class _Profiler:
             self._stop_levels(index, item, added, f"{problem} Use a column of shorter codes.")
         else:
             levels |= added
+            self._label_bytes += measure_labels(added)
+            if self._label_bytes > MAXIMUM_LABEL_BYTES:
+                self._result.errors.append(EXCESS_LABELS)
 
     def _stop_levels(self, index: int, item: Input, labels: set[Label], problem: str) -> None:
         """Refuse the input or, with a fallback, keep one of `labels` to show their type."""

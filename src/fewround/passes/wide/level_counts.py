@@ -17,17 +17,21 @@ from fewround.kernels.level_sums import (
     create_partner_slots,
     read_levels,
 )
+from fewround.limits import MAXIMUM_WIDE_LEVEL_COUNT
 from fewround.model.design.design import EncodedBatch
 from fewround.model.families.families import get_family
 from fewround.passes.contract import DesignRequest
 from fewround.passes.encoded_rows import count_response_classes, find_response_classes
-from fewround.protocol.aggregate import FloatArray, Label
+from fewround.protocol.aggregate import FloatArray, Label, limit_labels
 
 # A cell's score is its weight beyond independence, over the geometric mean of its levels' weights.
 HEAVY_CELL_SCORE = 0.05
 _MINIMUM_CELL_ROW_COUNT = 10  # so that no cell of a reply is a single row
 _SEARCHED_ROW_COUNT = 100  # at least, for the mean level; the search skips further rows
 _CONFLICT_COUNT = 8  # of a batch's rows whose level has another parent; a refusal names some
+# With more pairs than levels, some level has two parents. With more than two cells for each level
+# of both factors, the search is repeated. Any choice of heavy cells gives a valid fit.
+_PAIR_LIMIT = limit_labels(5 * MAXIMUM_WIDE_LEVEL_COUNT)
 
 
 @dataclass(slots=True)
@@ -35,8 +39,8 @@ class LevelCounts:
     # Of each block: the rows of each level, and then those in each of `find_response_classes`.
     counts: tuple[FloatArray, ...]
     # By the index of a further factor: level index * its level count + its level index.
-    parents: dict[str, set[Label]] = field(default_factory=dict)
-    cells: set[Label] = field(default_factory=set)  # the same for the two blocks' levels
+    parents: dict[str, set[Label]] = field(default_factory=dict, metadata=_PAIR_LIMIT)
+    cells: set[Label] = field(default_factory=set, metadata=_PAIR_LIMIT)  # the same for both blocks
 
 
 class LevelCountsRequest(DesignRequest[LevelCounts], frozen=True):

@@ -19,6 +19,7 @@ from fewround.programs.review.groupings import (
     Axis,
     check_by_count,
     check_cell_count,
+    check_total_cell_count,
     choose_bands,
     choose_groupings,
     split_axes,
@@ -79,6 +80,7 @@ def describe_dataset(submission: DescriptionSubmission) -> Program:
     check_cell_count(list(tables), table_axes)
     # The cells of any table add up to the overall totals. Without `by`, one table has no axes.
     indices = tuple(tuple(axis.index for axis in item) for item in table_axes) or ((),)
+    check_total_cell_count(design, indices, 1 + len(others))
     design = replace(design, variables=(*bound.design.variables, *design.variables))
     request = GroupTotalsRequest(design, edges, indices, summed_variable_count=len(others))
     sums = (yield from run_exchange("tables", request)).list_tables()

@@ -24,6 +24,8 @@ from fewround.protocol.exchange import Steps, run_exchange
 
 MAXIMUM_BY_COUNT = 100
 MAXIMUM_CELL_COUNT = 100_000  # of all two-way tables
+MAXIMUM_TOTAL_CELL_COUNT = 500_000  # of all tables
+_RESPONSES_PER_CELL = 4  # with more responses, the tables may have fewer cells
 MAXIMUM_UNBANDED_RANGE = 30  # integers within a narrower range are tabulated by value
 
 
@@ -184,6 +186,25 @@ def check_cell_count(names: Sequence[str], tables: Sequence[Sequence[Axis]]) -> 
         raise RefusalError("limit_exceeded", message, [largest])
 
 
+def check_total_cell_count(
+    design: Design, tables: Sequence[Sequence[int]], response_count: int = 1
+) -> None:
+    """Each of `tables` has the indices of its axes. Those after the factors have few bands."""
+    sizes = {index: len(factor.levels) for index, factor in enumerate(design.factors)}
+    cell_count = sum(math.prod(sizes.get(index, 1) for index in axes) for axes in tables)
+    limit = (
+        MAXIMUM_TOTAL_CELL_COUNT * _RESPONSES_PER_CELL // max(response_count, _RESPONSES_PER_CELL)
+    )
+    if cell_count > limit:
+        largest = max(design.factors, key=lambda factor: len(factor.levels)).name
+        condition = f" for {response_count} responses" * (response_count > _RESPONSES_PER_CELL)
+        message = (
+            f"The tables have {cell_count:,} cells, and the limit{condition} is {limit:,}. Request"
+            f" those with many levels, such as {largest}, in separate jobs."
+        )
+        raise RefusalError("limit_exceeded", message, [largest])
+
+
 def choose_all_groupings(
     design: Design, sources: Sequence[Design], where: str | None, by: Sequence[str]
 ) -> Steps[Groupings]:
@@ -214,10 +235,12 @@ def plan_tables(design: Design, groupings: Groupings) -> Steps[TablePlan]:
         *range(count - len(groupings.pair_factors)),
         *range(count, count + len(groupings.bandings)),
     )
+    tables = *((axis,) for axis in axes), *(tuple(x.index for x in pair) for pair in pair_axes)
+    check_total_cell_count(design, tables)
     return TablePlan(
         replace(design, variables=(*design.variables, *variables)),
         (*(item.edges for item in groupings.bandings), *pair_edges),
-        (*((axis,) for axis in axes), *(tuple(axis.index for axis in pair) for pair in pair_axes)),
+        tables,
         groupings,
         pair_axes,
     )

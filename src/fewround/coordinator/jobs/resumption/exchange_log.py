@@ -104,6 +104,9 @@ class ExchangeLog:
     def has_replayable_exchanges(self) -> bool:
         return bool(self._replayable)
 
+    def count_replayable_records(self) -> int:
+        return sum(saved.record is not None for saved in self._replayable)
+
     async def load_exchanges(self) -> None:
         """Read what earlier leaders have saved."""
         if not self._attempts.is_resumed(self._job_id):
