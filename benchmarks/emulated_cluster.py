@@ -34,6 +34,7 @@ class EmulatedCluster(contextlib.ExitStack):
             root, workers=1, claim_rate=0.5, **options
         )
         self.coordinators = {}  # the processes, by name
+        self.worker_processes = []
         self.leader_name = None
         ports = iter(self.enter_context(reserve_ports(9)))
         self._servers = {
@@ -54,8 +55,11 @@ class EmulatedCluster(contextlib.ExitStack):
     def leader(self):
         return self.coordinators[self.leader_name]
 
-    def start_nodes(self, process_count, task_seconds=0.0):
-        """Start the servers, and `process_count` processes that share the workers."""
+    def start_nodes(self, process_count, task_seconds=0.0, separate_count=0):
+        """Start the servers, and `process_count` processes that share the workers.
+
+        The last `separate_count` workers each get a process of their own.
+        """
         self.callback(self._print_warnings)
         for member in self._members:
             path = self.directory / member.name / "etcd.json"
@@ -65,13 +69,16 @@ class EmulatedCluster(contextlib.ExitStack):
             self.start_coordinator(name)
         deployment = load_deployment(self.directory)
         access = deployment.coordinator_urls, deployment.worker_tokens[0], self.directory / "ca.pem"
-        for first in range(process_count):
+        shared_count = self.dataset.worker_count - separate_count
+        groups = [range(first, shared_count, process_count) for first in range(process_count)]
+        groups += [[index] for index in range(shared_count, self.dataset.worker_count)]
+        for first, indices in enumerate(groups):
             directories = self.data_root / "worker-000", self.directory / f"state-{first}"
-            indices = range(first, self.dataset.worker_count, process_count)
             arguments = *access, indices, *directories, self.dataset, task_seconds
             process = multiprocessing.Process(target=run_workers, args=arguments)
             process.start()
             self.callback(process.kill)
+            self.worker_processes.append(process)
         self.wait_for_workers()
 
     def start_coordinator(self, name):
