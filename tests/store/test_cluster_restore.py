@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import socket
 import time
 import urllib.error
@@ -15,6 +16,7 @@ import pytest
 from fewround import Client
 from fewround.cli.main import main
 from fewround.cluster.local import stop_cluster
+from fewround.cluster.processes import send_signal
 from fewround.coordinator.leadership.leader import Leader
 from fewround.coordinator.leadership.standby import DatasetCaches
 from fewround.protocol.api import DatasetCreation
@@ -248,6 +250,23 @@ def test_write_waits_for_paused_workers_and_a_confirmation_replaces_them(cluster
     assert create_later_dataset(cluster) == "too_few_workers"
     cluster.run_command("store", "confirm")
     assert create_later_dataset(cluster) is None
+
+
+def stop_node(cluster, name):
+    send_signal(node := cluster.get_node(name), signal.SIGTERM)
+    wait_until(lambda: not node.is_running())
+
+
+@pytest.mark.parametrize("worker_count", [4])
+def test_cold_start_needs_no_particular_worker_after_an_orderly_shutdown(cluster):
+    for index in range(4):
+        cluster.client.create_dataset(f"before-{index}", 1)  # it waits for the quorum's change
+        stop_node(cluster, f"w{index}")
+        wait_until(lambda x=f"w{index}": get_worker_states(cluster)[x] != "ready")
+    stop_node(cluster, "coordinator-1")
+    cluster.restart("coordinator-1", "w0", "w1", "w2")
+    wait_until(lambda: read_status_error(cluster) is None)
+    cluster.client.create_dataset("later", 1)
 
 
 def test_listing_does_not_wait_for_a_write_that_no_worker_has_saved(cluster):

@@ -18,7 +18,7 @@ def list_subsets(workers):
     return [set(items) for size in sizes for items in itertools.combinations(workers, size)]
 
 
-@pytest.mark.parametrize("seed", range(80))
+@pytest.mark.parametrize("seed", range(120))
 def test_no_set_of_workers_confirms_an_image_that_lacks_a_confirmed_write(seed):
     generator = random.Random(seed)
     workers = list("abcdef"[: generator.randint(1, 6)])
@@ -33,7 +33,9 @@ def test_no_set_of_workers_confirms_an_image_that_lacks_a_confirmed_write(seed):
     for _ in range(60):
         followers, saved = {x for x in workers if generator.random() < 0.7}, images[-1]
         savers = {x for x in followers if generator.random() < 0.9}
-        if len(saved) == 2 and generator.random() < 0.8:
+        if seed >= 80 and generator.random() < 0.2:
+            images.append(quorums.plan_shutdown(saved, holders))
+        elif len(saved) >= 2 and generator.random() < 0.8:
             seen |= dict.fromkeys(savers, len(images) - 1)
             if quorums.can_confirm_write(saved, savers):
                 images.append(saved[1:])
@@ -81,13 +83,14 @@ def test_writes_continue_without_a_zone_beside_an_absent_worker(worker_count):
         assert quorums.can_confirm_write([planned], {x for x in followers if zones[x] != zone})
 
 
-@pytest.mark.xfail(strict=True, reason="The quorum shrinks to the last two workers that stop.")
 def test_most_workers_confirm_the_store_after_all_have_stopped_one_at_a_time():
     holders = quorums.Holders(frozenset(range(6)), 2)
     quorum = quorums.create_quorum(holders.workers, holders)
     for count in range(5, -1, -1):
         quorum = quorums.plan_quorum(quorum, holders, set(range(count)))
-    assert quorums.can_confirm_store([quorum], holders.workers - {0})
+    saved = quorums.plan_shutdown((quorum,), holders)
+    for workers in list_subsets(holders.workers):
+        assert quorums.can_confirm_store(saved, workers) == (len(workers) > 3)
 
 
 def test_quorum_follows_workers_that_leave_one_at_a_time():

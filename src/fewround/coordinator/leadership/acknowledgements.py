@@ -17,6 +17,7 @@ from fewround.coordinator.leadership.quorums import (
     find_holders,
     is_blocked_by_retired_workers,
     plan_quorum,
+    plan_shutdown,
 )
 from fewround.errors import abbreviate_names
 from fewround.protocol.messages import CoordinatorMessage, RevisionRequest
@@ -144,6 +145,13 @@ class Acknowledgements:
             elif not can_confirm_write(self.quorums, followers):
                 quorum = create_quorum(holders.workers & followers or followers, holders)
                 await _save_quorums(self._repository, (quorum,))
+
+    async def save_shutdown_quorum(self) -> None:
+        """If all workers have stopped first, let the cold start do without the last of them."""
+        async with self._change_lock:
+            planned = plan_shutdown(self.quorums, self._find_holders())
+            if planned != self.quorums and not self._list_followers():
+                await _save_quorums(self._repository, planned)
 
     async def _advance_change(self) -> bool:
         """Make the next write of a change, if one is due. Return whether another can follow."""

@@ -66,6 +66,7 @@ from fewround.protocol.messages import (
     ShareReport,
     WorkerMessage,
 )
+from fewround.store.interface import StoreError
 from fewround.store.repository import Repository
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
 
@@ -184,9 +185,13 @@ class Leader:
             try:
                 await self._run_clock()
             except asyncio.CancelledError:
-                self._is_ended = True
+                was_serving, self._is_ended = self.is_serving, True
                 with suppress(TimeoutError):
                     await asyncio.wait_for(self.jobs.save_progress(), _STOP_TIMEOUT_SECONDS)
+                if was_serving:
+                    with suppress(StoreError, TimeoutError):
+                        async with asyncio.timeout(_STOP_TIMEOUT_SECONDS):
+                            await self.acknowledgements.save_shutdown_quorum()
                 raise
             finally:
                 self._is_ended = True

@@ -90,6 +90,16 @@ def plan_quorum(present: Quorum, holders: Holders, followers: Set[str]) -> Quoru
     return planned if can_confirm_write((present, planned), followers) else present
 
 
+def plan_shutdown(saved: tuple[Quorum, ...], holders: Holders) -> tuple[Quorum, ...]:
+    """Return the quorums with which any majority of `holders` confirms the next cold start.
+
+    It begins a change like any other, so the next write needs the `saved` quorums too.
+    """
+    if saved[-1].workers >= holders.workers:
+        return saved
+    return *saved, Quorum(holders.workers, math.ceil(len(holders.workers) / 2))
+
+
 def _depends_on_zone(workers: Set[str], holders: Holders, following: Set[str]) -> bool:
     """Return whether a quorum of `workers` needs the largest of the zones of `following`."""
     remaining_count = _count_outside_largest_zone(following, holders.zones)
