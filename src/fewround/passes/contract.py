@@ -146,6 +146,16 @@ class BatchRequest(SegmentRequest[Result], Generic[Result, Rows], frozen=True):
         yield partial(self.add_batch, result)
 
 
+PassRunner = Callable[[Request[Any]], Aggregate]  # over the rows of a task, with their cache
+
+
+class JointRequest(BatchRequest[Result, Batch], frozen=True):
+    """Several passes that share an exchange. They select the rows of `get_selecting_design`."""
+
+    def run_passes(self, source: RowSource, run_pass: PassRunner) -> Aggregate:
+        raise NotImplementedError
+
+
 class ColumnRequest(BatchRequest[Result, Batch], frozen=True):
     """A pass over stored columns."""
 

@@ -12,7 +12,13 @@ import fewround.model.frozen_effects  # it defines the operator `later_period`
 import fewround.model.scoring  # noqa: F401  # it defines the operator `predict`
 from fewround.errors import RefusalError
 from fewround.model.sketch import SketchKey
-from fewround.passes.contract import ColumnRequest, DesignRequest, SegmentRequest, split_rows
+from fewround.passes.contract import (
+    ColumnRequest,
+    DesignRequest,
+    JointRequest,
+    SegmentRequest,
+    split_rows,
+)
 from fewround.passes.inference.cluster_sketch import read_sketch_key
 from fewround.passes.pilot.sampling import SampleRequest
 from fewround.passes.pilot.tails import list_heavy_variables
@@ -43,6 +49,9 @@ def run_request(
         with np.errstate(all="ignore"):
             if isinstance(request, BlockRequest):
                 aggregate = run_block_request(request, source)
+            elif isinstance(request, JointRequest):
+                run_pass = partial(run_request, source=source, cache=cache, get_key=get_key)
+                aggregate = request.run_passes(source, run_pass)
             else:
                 if isinstance(request, ColumnRequest):
                     request = request.bind_key(get_key)

@@ -39,6 +39,7 @@ from fewround.passes.refit.column_means import ColumnMeansRequest
 from fewround.passes.refit.deliveries import DeliveryRequest
 from fewround.passes.refit.rate_changes import RateChangeRequest
 from fewround.passes.refit.response_matches import ResponseMatchRequest
+from fewround.passes.refit.severity_round import SeverityRoundRequest
 from fewround.passes.refit.stored_binding import StoredBindingRequest
 from fewround.passes.refit.stored_round import StoredRoundRequest
 from fewround.passes.review.description import SchemaRequest
@@ -94,6 +95,7 @@ AnyRequest = (
     | ScoresRequest
     | SegmentLevelsRequest
     | SeparationRequest
+    | SeverityRoundRequest
     | ShapeRequest
     | PowerRequest
     | SketchRequest

@@ -26,7 +26,7 @@ from fewround.programs.inference.coefficients import (
     find_solution_face,
     list_covariances,
 )
-from fewround.programs.inference.likelihood import assess_fit
+from fewround.programs.inference.likelihood import KnownLikelihood, assess_fit
 from fewround.programs.inference.power import estimate_power
 from fewround.programs.inference.sandwich import (
     check_cluster_column,
@@ -191,12 +191,13 @@ def describe_fit(
     options: FitOptions,
     parameter_estimate: ShapeEstimate | None = None,
     validation: CrossValidation | None = None,
+    likelihood: KnownLikelihood | None = None,
 ) -> Steps[FitResult]:
     """Run all that follows the rounds."""
     objective, solution = convergence.objective, convergence.solution
     shape_estimate = parameter_estimate if objective.family.parameter_name == "shape" else None
     check_coefficient_precision(objective, solution, options.tolerance)
-    figures = yield from assess_fit(objective, solution)
+    figures = yield from assess_fit(objective, solution, likelihood)
     if face := find_solution_face(solution):
         covariance = face.compute_covariance(objective.transform)
     else:

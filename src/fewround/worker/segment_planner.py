@@ -159,7 +159,7 @@ class SegmentPlanner:
             self._record_borrowed_rows(task, borrowed)
         own = tuple(rows for rows in others if rows[0] not in borrowed_ids)
         new_ids = set(task.new_block_ids)  # moved rows would be decoded in vain
-        if request.is_stored and (new := tuple(rows for rows in own if rows[0] in new_ids)):
+        if new := tuple(rows for rows in own if rows[0] in new_ids):
             await self._enter_late_claims(task, new)
         if request.is_warming and count_rows(own) > self.cache_row_count:
             is_costly = not segments.usage.costly_names.isdisjoint(names)

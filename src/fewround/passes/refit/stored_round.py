@@ -17,8 +17,8 @@ from fewround.passes.binding.levels import LevelsResult
 from fewround.passes.binding.segment_levels import SegmentLevelsRequest
 from fewround.passes.contract import SegmentSelection, split_rows
 from fewround.passes.encoded_rows import are_finite
-from fewround.passes.execution import run_request
 from fewround.passes.refit.deliveries import BlockTotals, DeliveryRequest
+from fewround.passes.refit.new_blocks import sum_new_blocks
 from fewround.passes.refit.segment_sums import add_segment_strata
 from fewround.passes.refit.stratum_sums import (
     DEVIANCE,
@@ -29,7 +29,6 @@ from fewround.passes.refit.stratum_sums import (
     StratumAccumulator,
     exceeds_memory_limit,
 )
-from fewround.passes.row_cache import RowCache
 from fewround.passes.segment_hints import create_design_hints
 from fewround.passes.stored_results import (
     MIXED,
@@ -121,18 +120,13 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
         return StoredRoundResult(self.validation.create_result(), *arrays, delivery=delivery)
 
     def complete_reply(self, reply: Aggregate, source: BlockSource) -> Aggregate:
-        """Add the totals of `delivery`. If rows do not suit its design, an exchange reports why."""
-        if self.delivery is None or reply.errors:
+        """Add the totals of `delivery`."""
+        if self.delivery is None or reply.errors or not source.new_block_ids:
             return reply
-        block_ids = set(source.new_block_ids)
-        if not (ranges := [rows for rows in source.ranges if rows[0] in block_ids]):
-            return reply
-        result = unpack_result(reply, self.create_result())
-        rows = source.select_ranges(ranges, None)
-        if result.failure_count or (totals := run_request(self.delivery, rows, RowCache())).errors:
-            result.delivery_failure_count = 1
-        else:
-            result.delivery = unpack_result(totals, result.delivery)
+        result, is_complete = unpack_result(reply, self.create_result()), False
+        if not result.failure_count:
+            result.delivery, is_complete = sum_new_blocks(self.delivery, source)
+        result.delivery_failure_count = int(not is_complete)
         return pack_result(result)
 
     def get_entry_type(self) -> type[BlockSums]:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fewround.model.families import dispersion_grid as grid
+from fewround.model.families.families import Family
 from fewround.passes.encoded_rows import create_null_design
 from fewround.passes.inference.likelihood import LikelihoodRequest, LikelihoodResult
 from fewround.programs.newton.accuracy import Solution
@@ -35,7 +36,28 @@ class FittedEstimate:
     is_exact_fit: bool = False
 
 
-def assess_fit(objective: Objective, solution: Solution | FittedEstimate) -> Steps[GoodnessOfFit]:
+@dataclass(frozen=True, slots=True)
+class KnownLikelihood:
+    """The sums on the grid `indices`, and the totals at the solution, from a refit's rounds."""
+
+    indices: range
+    sums: LikelihoodResult
+    actual: float
+    expected: float
+
+
+def predict_grid(family: Family, pearson_dispersion: float) -> range:
+    """Return a grid that usually has the likelihood's maximum, before the deviance is known."""
+    if family.has_fixed_dispersion:
+        return range(1)
+    return _center_grid(
+        family, pearson_dispersion if 0 < pearson_dispersion < math.inf else 1.0, 2 * _SEARCH_RADIUS
+    )
+
+
+def assess_fit(
+    objective: Objective, solution: Solution | FittedEstimate, known: KnownLikelihood | None = None
+) -> Steps[GoodnessOfFit]:
     """A family with a canonical link and no dispersion parameter needs no exchange."""
     family = objective.family
     # The score equation of the intercept makes the totals equal under a canonical link.
@@ -43,7 +65,10 @@ def assess_fit(objective: Objective, solution: Solution | FittedEstimate) -> Ste
     estimate = None if is_balanced else solution.estimate
     indices = _choose_grid(objective, solution)
     sums = None
-    if indices or not is_balanced:
+    if known:
+        indices = indices and known.indices
+        sums = replace(known.sums, actual=known.actual, expected=known.expected)
+    elif indices or not is_balanced:
         sums = yield from _run_pass(objective, indices, estimate)
     ratio = 1.0 if is_balanced else None
     if sums is not None and sums.expected > 0:
@@ -75,9 +100,13 @@ def _choose_grid(objective: Objective, solution: Solution | FittedEstimate) -> r
         return range(1)
     if solution.is_exact_fit or not solution.deviance > 0:
         return range(0)
+    dispersion = solution.deviance / max(objective.totals.class_counts[0], 1)
+    return _center_grid(family, dispersion, _SEARCH_RADIUS)
+
+
+def _center_grid(family: Family, dispersion: float, log_radius: float) -> range:
     spacing = grid.get_grid_spacing(family)
-    center = round(math.log(solution.deviance / max(objective.totals.class_counts[0], 1)) / spacing)
-    radius = math.ceil(_SEARCH_RADIUS / spacing)
+    center, radius = round(math.log(dispersion) / spacing), math.ceil(log_radius / spacing)
     return range(center - radius, center + radius + 1)
 
 

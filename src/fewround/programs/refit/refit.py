@@ -27,6 +27,7 @@ from fewround.programs.refit.changes import (
     describe_changes,
     predict_parts_request,
 )
+from fewround.programs.refit.severity_refit import SeverityRefit, supports_severity_rounds
 from fewround.programs.refit.stored_refit import StoredRefit
 from fewround.programs.stored_basis import supports_stored_sums
 from fewround.programs.wide.freezing import freeze_fit, is_next_refit_frozen, thaw_result
@@ -55,13 +56,19 @@ def refit_model(
     start = _add_defaults(previous, design)
     fit = basis = totals = inverse_root = parts = None
     cause: FullReadCause | None = "unsupported_model"
-    if supports_stored_sums(replace(design, specification=previous.model)):
+    if supports_stored_sums(specified := replace(design, specification=previous.model)):
         request = yield from predict_parts_request(start, new_blocks, bounds)
         stored = StoredRefit(previous, start, new_blocks, request)
         bound = yield from stored.bind_design(frozen)
         fit = yield from stored.fit_design(bound)
         basis, totals, inverse_root = stored.basis, stored.totals, stored.inverse_root
         cause, parts = stored.full_read_cause, stored.parts
+    elif supports_severity_rounds(specified):
+        request = yield from predict_parts_request(start, new_blocks, bounds)
+        severity = SeverityRefit(previous, new_blocks, request, bounds.max_rate_change)
+        bound = yield from severity.bind_design(frozen)
+        fit = yield from severity.fit_design(bound)
+        totals, inverse_root, parts = severity.totals, severity.inverse_root, severity.parts
     else:
         bound = yield from bind_design(previous.model, frozen, follows_data=True)
     if fit is None:
