@@ -18,6 +18,7 @@ from fewround.coordinator.core.events import (
     ResumeProgram,
 )
 from fewround.coordinator.driver import Driver
+from fewround.coordinator.foreground import run_in_foreground
 from fewround.coordinator.jobs.job_memory import (
     JobMemory,
     estimate_label_bytes,
@@ -258,7 +259,7 @@ class Execution:
             if reply is not None:
                 await self._memory.reserve_bytes(estimate_label_bytes(reply, self._label_limits))
             replies = None if reply is None else [reply]  # the program gets a copy
-            step = await asyncio.to_thread(resume_program, self._program, replies, self.snapshot)
+            step = await run_in_foreground(resume_program, self._program, replies, self.snapshot)
             if not isinstance(step, Exchange):
                 return step
             template = step.request.create_result()
@@ -299,7 +300,7 @@ class Execution:
         with self._memory.hold_replies(self._reply_shape[0], len(self._members)):
             record = await self._memory.wait_for_exchange(self._run_exchange(exchange))
             self.records.append(record)
-            reply, compact = await asyncio.to_thread(_merge_replies, record.result)
+            reply, compact = await run_in_foreground(_merge_replies, record.result)
         if not reply.errors:
             self._log.add_exchange(exchange, record.result.token.digest, compact, record)
         if levels := get_cached_request(exchange):
