@@ -18,6 +18,7 @@ from fewround.coordinator.inventories.uncommitted import (
     has_other_logs,
 )
 from fewround.errors import Reason, create_reason
+from fewround.node import shield_operation
 from fewround.protocol.datasets import Inventory
 from fewround.protocol.messages import MAXIMUM_RECONNECT_SECONDS
 from fewround.store.repository import Repository
@@ -43,6 +44,8 @@ class SubmissionCheck:
         self._created_at = time.monotonic()
         # By dataset and `deleted_sequence`, since a deletion resets the committed ids.
         self._finders: defaultdict[tuple[str, int], NewFileFinder] = defaultdict(NewFileFinder)
+        self._scan_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by dataset
+        self._next_scans: dict[str, asyncio.Task[dict[str, Inventory]]] = {}  # not yet begun
 
     async def check_dataset(self, name: str, delay_timeout: float) -> CheckResult:
         """Return a refusal if a worker has a new file, or a later version of a table."""
@@ -56,7 +59,7 @@ class SubmissionCheck:
         await self._wait_for_reconnections(set(dataset.members))
         try:
             async with asyncio.timeout(SILENT_SECONDS + delay_timeout):
-                scanned = await self._driver.scan_dataset(name, waits_for_late_workers=False)
+                scanned = await self._scan_dataset(name)
         except TimeoutError:
             message = (
                 f"Workers are still listing and hashing the files of dataset {name!r}. Check their "
@@ -72,6 +75,18 @@ class SubmissionCheck:
         while result.inventories and result.snapshot_id != self._get_latest_snapshot(name):
             result = await self._check_inventories(name, result.inventories)
         return result
+
+    async def _scan_dataset(self, name: str) -> dict[str, Inventory]:
+        """Return a scan that begins after this call. The calls during one scan share the next."""
+
+        async def run_next_scan() -> dict[str, Inventory]:
+            async with self._scan_locks[name]:
+                del self._next_scans[name]
+                return await self._driver.scan_dataset(name, waits_for_late_workers=False)
+
+        if name not in self._next_scans:
+            self._next_scans[name] = asyncio.create_task(run_next_scan())
+        return await shield_operation(self._next_scans[name])
 
     def _get_latest_snapshot(self, name: str) -> str | None:
         return catalog.get_dataset(self._repository, name).latest_snapshot
