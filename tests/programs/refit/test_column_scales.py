@@ -229,6 +229,27 @@ def test_small_files_count_together_and_become_usual(rescaled_count, listed_coun
         assert get_rescaled_columns(document) == ["mileage"] * (night == 2 and rescaled_count == 3)
 
 
+@pytest.mark.parametrize(("unit", "listed_count"), [(0.01, 1), (1, 512), (100, 1), (100, 512)])
+def test_files_of_a_few_values_count_together(unit, listed_count, monkeypatch):
+    monkeypatch.setattr(delivery_parts, "_MAXIMUM_FILE_COUNT", listed_count)
+    files = {str(i): create_rows(20, i + 1, unit if i < 60 else 1) for i in range(120)}
+    first = run_night(
+        fit_claims(CUT, OLD), {"first": (rows := create_rows(1200, 200))}, BOUNDS, old=OLD
+    )
+    document = run_night(first, files, BOUNDS, old=pd.concat([OLD, rows]))
+    assert get_rescaled_columns(document) == ["mileage"] * (unit != 1)
+
+
+def test_small_files_within_the_fitted_range_are_no_unit():
+    rows = create_rows(20_000, 0).assign(mileage=lambda x: 8000 * (x.mileage / 8000) ** 6)
+    first = run_night(fit_claims(CUT, rows), {"0": rows[:2000]}, BOUNDS, old=rows)
+    large = rows[rows.mileage.between(8000 * 60, 8000 * 600)][:1200]
+    files = {str(i): large[i::60] for i in range(60)} | {"other": rows[2000:9000]}
+    assert len(large) > 1000
+    document = run_night(first, files, BOUNDS, old=pd.concat([rows, rows[:2000]]))
+    assert get_rescaled_columns(document) == []
+
+
 def test_many_outliers_do_not_displace_the_most_extreme_ones():
     outliers, scores = {}, np.r_[-9, 9, np.nan, np.resize([-4.0, 4.0], 4997)]
     for indices in np.array_split(np.arange(5000), 50):

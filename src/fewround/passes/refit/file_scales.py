@@ -50,6 +50,9 @@ class FileScales:
     # previous fit, and the mean logarithms of the others that have enough values.
     outlier_ids: OutlierIds = field(default_factory=dict)
     part_logarithms: Range = field(default_factory=Range)
+    # The total logarithm and the count of the values in files that have too few for a mean of their
+    # own: of those `SCALE_FACTOR` below the previous fit, and of those above it.
+    pooled_sums: FloatArray = field(default_factory=lambda: np.zeros((2, 2)))
 
 
 class ScaleAccumulator(NamedTuple):
@@ -64,6 +67,10 @@ class ScaleAccumulator(NamedTuple):
         np.add.at(result.value_counts, np.maximum(indices, 0), counts)
         means = totals / np.maximum(counts, 1)
         scores = means - math.log(self.typical)
+        is_pooled = (counts > 0) & (counts < MINIMUM_SCALE_VALUE_COUNT)
+        for sums, sign in zip(result.pooled_sums, (-1, 1), strict=True) if is_pooled.any() else ():
+            is_beyond = is_pooled & (sign * scores >= math.log(SCALE_FACTOR))
+            sums += totals[is_beyond].sum(), counts[is_beyond].sum()
         is_unlisted = (indices < 0) & (counts >= MINIMUM_SCALE_VALUE_COUNT)
         is_outlier = is_unlisted & (abs(scores) >= math.log(SCALE_FACTOR))
         add_outliers(result.outlier_ids, block_ids, scores, is_outlier)

@@ -114,9 +114,10 @@ def score_parts(
     for (name, _), item, others in zip(
         request.unit_scales, sums.scales, outliers.scales, strict=True
     ):
-        if scale := compute_delivered_scale(item, first, others):
+        fitted = previous.column_scales[name]
+        if scale := compute_delivered_scale(item, first, others, fitted):
             scales[name] = scale
-            if has_other_scale(name, scale, item.logarithms, previous.column_scales[name], recent):
+            if has_other_scale(name, scale, item.logarithms, fitted, recent):
                 names.append(name)
     files = _tabulate_files(sums)[first:]
     runs = np.concatenate([_sum_runs(files[list(order)]) for order in _list_orders(blocks)])

@@ -145,7 +145,7 @@ def _compute_typical_magnitude(variable: Variable) -> float:
 
 
 def compute_delivered_scale(
-    sums: FileScales, first_file_index: int, outliers: FileScales
+    sums: FileScales, first_file_index: int, outliers: FileScales, fitted: ColumnScale
 ) -> ColumnScale | None:
     """Return None if the column has too few new values. `outliers` has further single files.
 
@@ -157,6 +157,11 @@ def compute_delivered_scale(
     totals = np.append(sums.logarithm_totals[first_file_index:], outliers.logarithm_totals)
     counts = np.append(sums.value_counts[first_file_index:], outliers.value_counts)
     is_counted = counts >= MINIMUM_SCALE_VALUE_COUNT
+    # Chance puts a few values far from their mean, but not beyond the range of the fitted ones.
+    pooled_totals, pooled_counts = sums.pooled_sums.T
+    limits = np.log([fitted.smallest, fitted.largest]) * pooled_counts
+    is_counted = np.append(is_counted, (pooled_totals - limits) * (-1, 1) > 0)
+    totals, counts = np.append(totals, pooled_totals), np.append(counts, pooled_counts)
     means, counts = totals[is_counted] / counts[is_counted], counts[is_counted]
     extremes = Range(sums.part_logarithms.minimum, sums.part_logarithms.maximum)
     if counts.sum() >= MINIMUM_UNIT_ROW_COUNT:
