@@ -1,4 +1,4 @@
-"""Allocations of the leader that no limit bounds yet. The README lists them as known issues."""
+"""The leader bounds the memory of jobs, labels, tables and saved results before it takes it."""
 
 import asyncio
 from contextlib import suppress
@@ -11,26 +11,37 @@ from msgspec.structs import replace
 
 from fewround.coordinator import catalog
 from fewround.coordinator.access import quotas
-from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
+from fewround.coordinator.core import reply_sums
 from fewround.coordinator.core.events import JobOpened
 from fewround.coordinator.core.reply_sums import ReplySums
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http import review_routes
+from fewround.coordinator.jobs import levels_cache
 from fewround.coordinator.jobs.execution import Execution
 from fewround.coordinator.jobs.levels_cache import LevelsCache
+from fewround.coordinator.memory_account import get_memory_account
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_WIDE_LEVEL_COUNT
+from fewround.passes.binding import levels
+from fewround.passes.registry import decode_request
+from fewround.passes.wide.level_counts import LevelCounts
 from fewround.programs.review import groupings
 from fewround.programs.review.description import describe_dataset
-from fewround.protocol.aggregate import list_label_limits, merge_aggregates, unpack_result
+from fewround.protocol.aggregate import (
+    EXCESS_LABELS,
+    list_label_limits,
+    merge_aggregates,
+    pack_result,
+    unpack_result,
+)
 from fewround.protocol.api import DescriptionSubmission
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import run_exchange
-from fewround.protocol.messages import Contribution, Token
+from fewround.protocol.messages import Contribution, Scan, Task, Token
 from fewround.protocol.specification import ModelSpecification
 from fewround.store.sqlite import SqliteStore
 from tests.support.designs import create_levels_request, create_table
-from tests.support.leaders import answer_scan, run_leader
+from tests.support.leaders import answer_scan, run_leader, wait_until
 from tests.support.rows import compute_reply, create_source, run_program
 from tests.support.saved_fits import SAVED_FIT
 from tests.support.stores import SUBMISSION, run_in_event_loop
@@ -44,29 +55,94 @@ def compute_levels(labels):
     return compute_reply(LEVELS_REQUEST, create_source(table))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admission ignores a model's size")
-@run_in_event_loop
-async def test_at_most_three_fits_of_1999_parameters_start_together(tmp_path):
-    """Each takes about 1 GiB of the leader's 3 GiB."""
+def create_dense_submission(index):
     sums = ["+".join(f"{name}{x}" for x in range(count)) for name, count in (("a", 27), ("b", 74))]
-    terms = "({}):({})".format(*sums)
-    async with asyncio.timeout(120), run_leader(SqliteStore(tmp_path)) as (leader, connection):
-        for index in range(MAXIMUM_RUNNING_JOB_COUNT):
-            model = ModelSpecification(formula=f"y{index} ~ {terms}")
-            await leader.jobs.submit_job(replace(SUBMISSION, model=model))
-            answer_scan(leader, connection, await connection.scans.get(), "a")
-        started_count = sum(run.is_started for run in leader.driver.core.jobs.values())
-    assert started_count <= 3
+    formula = "y ~ ({}):({})".format(*sums)
+    return replace(SUBMISSION, model=ModelSpecification(formula=formula, where=f"y < {9 + index}"))
+
+
+@run_in_event_loop
+async def test_fits_of_1999_parameters_compute_one_at_a_time_beside_a_small_fit(tmp_path):
+    """Each takes about 1 GiB of the leader's 3 GiB. The worker answers no request for a matrix."""
+    generator = np.random.default_rng(0)
+    names = [f"{name}{index}" for name in "ab" for index in range(74)]
+    columns = {name: generator.normal(size=100) for name in names}
+    source, blocked_ids = create_source(create_table(y=generator.poisson(2, 100), **columns)), []
+
+    def answer_message(message):
+        if isinstance(message, Scan):
+            answer_scan(leader, connection, message, "a")
+        elif isinstance(message, Task):
+            request = decode_request(message.request)
+            if pack_result(request.create_result()).sums.size > 10**6:
+                blocked_ids.append(message.token.job_id)
+                return
+            reply = Contribution(
+                message.token, message.index, 100, 0.0, compute_reply(request, source)
+            )
+            leader.handle_message(connection, reply, 0)
+
+    def send_message(message, *_):
+        asyncio.get_running_loop().call_soon(answer_message, message)
+        return 0
+
+    async with asyncio.timeout(300), run_leader(SqliteStore(tmp_path)) as (leader, connection):
+        connection.send_message, runs = send_message, leader.driver.core.jobs
+        for index in range(3):
+            await leader.jobs.submit_job(create_dense_submission(index))
+        await wait_until(
+            lambda: blocked_ids and sum(x.waits_for_memory for x in runs.values()) == 2
+        )
+        assert [leader.jobs.get_status(x).status for x in runs if x not in blocked_ids] == [
+            "queued"
+        ] * 2
+        small = replace(SUBMISSION, model=ModelSpecification(formula="y ~ a0"))
+        job = await leader.jobs.submit_job(small)
+        assert (await leader.jobs.wait_for_job(job.job_id, None)).status == "complete"
+        for count in range(1, 4):
+            await wait_until(lambda count=count: len(blocked_ids) >= count)
+            assert len(blocked_ids) == count
+            await leader.jobs.cancel_job(blocked_ids[-1])
+        await wait_until(lambda: not leader.jobs.active)
+        assert get_memory_account().used_bytes == 0
+
+
+def add_replies(template, replies):
+    sums = ReplySums(0, list_label_limits(template))
+    for index, reply in enumerate(replies):
+        sums.add_reply(Contribution(Token(1, "job", 0, ""), index, 1, 0.0, reply), 0)
+    return merge_aggregates(replies)
 
 
 def test_union_of_labels_stops_growing_beyond_the_level_limit():
-    sums = ReplySums(0, list_label_limits(LEVELS_REQUEST.create_result()))
-    count = MAXIMUM_WIDE_LEVEL_COUNT // 2
+    count, template = MAXIMUM_WIDE_LEVEL_COUNT // 2, LEVELS_REQUEST.create_result()
     replies = [compute_levels(np.arange(x * count, (x + 1) * count)) for x in range(5)]
-    for index, reply in enumerate(replies):
-        sums.add_reply(Contribution(Token(1, "job", 0, ""), index, 1, 0.0, reply), 0)
-    result = unpack_result(merge_aggregates(replies), LEVELS_REQUEST.create_result())
+    result = unpack_result(add_replies(template, replies), template)
     assert len(result.summaries[0].levels) == MAXIMUM_WIDE_LEVEL_COUNT + 2
+
+
+def test_union_of_heavy_cells_stops_growing_where_the_search_is_repeated():
+    parts = [set(range(x * 300_000, (x + 1) * 300_000)) for x in range(4)]
+    template = LevelCounts(())
+    merged = add_replies(template, [pack_result(LevelCounts((), cells=x)) for x in parts])
+    assert 4 * MAXIMUM_WIDE_LEVEL_COUNT < len(unpack_result(merged, template).cells) < 600_000
+
+
+def test_labels_of_all_factors_have_a_limit_on_the_leader_and_on_a_worker(monkeypatch):
+    replies = [compute_levels(np.arange(x * 500, (x + 1) * 500)) for x in range(4)]
+    for module in (reply_sums, levels):
+        monkeypatch.setattr(module, "MAXIMUM_LABEL_BYTES", 2**17)
+    assert add_replies(LEVELS_REQUEST.create_result(), replies).errors == [EXCESS_LABELS]
+    assert not any(reply.labels for reply in replies)
+    assert compute_levels(np.arange(2000)).errors == [EXCESS_LABELS]
+
+
+def test_cache_of_levels_evicts_by_bytes(monkeypatch):
+    monkeypatch.setattr(levels_cache, "_MAXIMUM_ENTRY_BYTES", 2**20)
+    cache, snapshots = LevelsCache(), [Snapshot("claims", str(x), ()) for x in range(3)]
+    for snapshot in snapshots:
+        cache.add_reply(snapshot, LEVELS_REQUEST, compute_levels(np.arange(3000)))
+    assert [bool(cache.find_reply(x, LEVELS_REQUEST)) for x in snapshots] == [False, True, True]
 
 
 def test_labels_beyond_the_level_limit_are_not_cached():
@@ -118,13 +194,12 @@ async def test_component_fits_are_not_loaded_beyond_the_submission_limit(tmp_pat
     assert load_fit.await_count <= 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count of `times` has no limit")
 @run_in_event_loop
 async def test_export_does_not_hold_the_fits_of_any_number_of_jobs(monkeypatch):
     monkeypatch.setattr(review_routes, "_load_result", load_result := AsyncMock())
-    monkeypatch.setattr(review_routes, "_present_result", AsyncMock(return_value=Mock(content=b"")))
     query = "&".join(f"times={index:016x}" for index in range(120))
     request = make_mocked_request("GET", f"/?format=sql&{query}", match_info={"job_id": "f" * 16})
-    with suppress(ApiError):
-        await review_routes._get_export(request, Mock())
-    assert load_result.await_count < 120
+    leader = Mock(repository=Mock(measure_result=AsyncMock(return_value=20 * 2**20)))
+    with pytest.raises(ApiError, match="the limit is 384 MiB"):
+        await review_routes._get_export(request, leader)
+    assert load_result.await_count == 0

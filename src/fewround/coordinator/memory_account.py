@@ -23,6 +23,7 @@ _MINIMUM_TRIMMED_BYTES = 2**28
 class MemoryKind(Enum):
     JOB = "job"  # from a program's first step until its result is saved
     DOCUMENT = "document"  # its holder must not wait for a job
+    TRANSFER = "transfer"  # the body of a request or of a response
 
 
 class Reservation:

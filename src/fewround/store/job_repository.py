@@ -42,6 +42,8 @@ from fewround.store.records import (
 
 _CACHED_ASSIGNMENT_BYTES = 2**20
 _CACHED_RESULT_BYTES = 2**26
+_CACHED_RESULT_SIZE_COUNT = 2**14
+_MAXIMUM_MEASURED_RESULT_COUNT = 4  # at once
 _MAXIMUM_SHARED_JOB_COUNT = 32  # in one write, which has two keys for each
 _MAXIMUM_SHARED_BYTES = MAXIMUM_WRITE_BYTES * 3 // 4  # of their submissions
 _UNSAVED_REQUEST_ID = "*"  # stands for the ids that a full store could not save
@@ -85,6 +87,8 @@ class JobRepository(RecordRepository):
         self._assignments = LruCache[str, bytes](_CACHED_ASSIGNMENT_BYTES, len)
         # By job id. A run verifies and exports each result, and the next run starts from it.
         self._results = LruCache[str, bytes](_CACHED_RESULT_BYTES, len)
+        self._result_sizes = LruCache[str, int](_CACHED_RESULT_SIZE_COUNT)  # by job id
+        self._measuring_slots = asyncio.Semaphore(_MAXIMUM_MEASURED_RESULT_COUNT)
 
     async def _read_jobs(self) -> None:
         jobs, attempts, request_ids = await asyncio.gather(
@@ -244,11 +248,24 @@ class JobRepository(RecordRepository):
         await self._save_status(status, blobs, *unused)
         self._log_states.pop(job_id, None)
         self._results.put_value(job_id, result)
+        self._result_sizes.put_value(job_id, len(result))
         for key, entry in entries.items():
             self._assignments.put_value(key, entry)
 
     async def load_result(self, job_id: str) -> bytes:
         return self._results.get_value(job_id) or await self._read_job_blob(RESULT_PREFIX, job_id)
+
+    async def measure_result(self, job_id: str) -> int:
+        """Return the bytes of the job's result, or 0. One of an earlier leader is read once."""
+        if job_id not in self._result_sizes and self._is_final(job_id):
+            async with self._measuring_slots:
+                with suppress(KeyError):
+                    if job_id not in self._result_sizes:
+                        result = await self.load_result(job_id)
+                        self._result_sizes.put_value(job_id, len(result))
+                        if job_id in self._jobs:
+                            self._results.put_value(job_id, result)
+        return self._result_sizes.get_value(job_id) or 0
 
     async def load_assignments(self, job: JobStatus) -> list[bytes]:
         """Return the entries of the job's assignment log, up to the last that it uses."""

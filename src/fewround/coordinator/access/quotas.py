@@ -32,7 +32,19 @@ def check_submission_size(content: bytes) -> None:
         )
 
 
+def check_embedded_size(byte_count: int, submitter: Submitter | None = None) -> None:
+    """Refuse a submission that its saved fits make too large for an empty queue."""
+    share = _SUBMITTER_SHARE if submitter and not submitter.has_role("commit") else 1.0
+    if byte_count > (limit := int(share * _MAXIMUM_UNFINISHED_BYTES)):
+        raise ApiError(
+            "invalid_request",
+            f"With the fits that it names, the submission would take over {limit >> 20:,} MiB when "
+            "decoded, which is the limit. Name fewer fits that have wide factors.",
+        )
+
+
 def check_quotas(new: JobUsage, unfinished: Sequence[JobUsage], maximum_count: int) -> None:
+    check_embedded_size(new.byte_count, new.submitter)
     jobs = [*unfinished, new]
     quotas = [("the cluster", jobs, 1.0)]
     if not new.submitter.has_role("commit"):

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -17,6 +18,7 @@ from fewround.coordinator.http.dataset_limits import DatasetLimit, create_limit_
 from fewround.coordinator.http.route_table import JOB_PARAMETERS, READ_METHODS, Route
 from fewround.coordinator.leadership.leader import Access, Leader
 from fewround.coordinator.leadership.service import Coordinator
+from fewround.coordinator.result_memory import DECODING_FACTOR, reserve_transfer
 from fewround.protocol.responses import ErrorDetails, ErrorResponse
 from fewround.store.audit_lines import AuditLine, is_decision
 from fewround.store.client_requests import ClientRequest, attribute_writes, compute_receipt_id
@@ -32,6 +34,7 @@ COORDINATOR = web.AppKey("coordinator", Coordinator)
 ROUTES = web.AppKey("routes", dict[tuple[str, str], Route])  # by method and pattern
 _SUBMITTER = web.RequestKey("submitter", Submitter)
 
+_MAXIMUM_UNCHARGED_BODY_BYTES = 2**16
 _RESPONSE_CHUNK_BYTES = 2**22  # one write is encrypted without a pause for other tasks
 # Waiting clients repeat these requests, whose handlers change nothing.
 _CANCELLABLE_ROUTES = frozenset({"/readyz", "/v1/jobs/{job_id}", "/v1/jobs/{job_id}/result"})
@@ -49,16 +52,34 @@ logger = structlog.get_logger()
 LeaderHandler = Callable[[web.Request, Leader], Awaitable[web.StreamResponse]]
 
 
-def create_json_response(body: Any, status: int = 200) -> web.Response:
+async def create_result_response(
+    leader: Leader, job_id: str, load: Callable[[], Awaitable[bytes]]
+) -> web.Response:
+    """Send what `load` returns, once the leader has the memory for the result of `job_id`."""
+    release_bytes = await reserve_transfer(2 * await leader.repository.measure_result(job_id))
+    try:
+        return create_json_response(await load(), on_sent=release_bytes)
+    except BaseException:
+        release_bytes()
+        raise
+
+
+def create_json_response(
+    body: Any, status: int = 200, on_sent: Callable[[], None] = lambda: None
+) -> web.Response:
     """`body` is a value to encode, or bytes that are JSON already."""
     content = body if isinstance(body, bytes) else msgspec.json.encode(body)
     if len(content) <= _RESPONSE_CHUNK_BYTES:
+        on_sent()
         return web.Response(body=content, status=status, content_type="application/json")
 
     async def iterate_chunks() -> AsyncIterator[bytes]:
-        for start in range(0, len(content), _RESPONSE_CHUNK_BYTES):
-            yield content[start : start + _RESPONSE_CHUNK_BYTES]
-            await asyncio.sleep(0)
+        try:
+            for start in range(0, len(content), _RESPONSE_CHUNK_BYTES):
+                yield content[start : start + _RESPONSE_CHUNK_BYTES]
+                await asyncio.sleep(0)
+        finally:
+            on_sent()
 
     headers = {"Content-Length": str(len(content)), "Content-Type": "application/json"}
     return web.Response(body=iterate_chunks(), status=status, headers=headers)
@@ -83,6 +104,7 @@ def add_routes(application: web.Application, routes: Sequence[Route]) -> None:
     application[ROUTES] = {(route.method, route.pattern): route for route in routes}
     for route in routes:
         handler = route.handler if route.access is None else require_leader(route, route.access)
+        handler = partial(_handle_within_memory, handler=handler)
         application.add_routes([web.route(route.method, route.router_path, handler)])
 
 
@@ -96,6 +118,18 @@ async def shield_handler(request: web.Request, handler: Handler) -> web.StreamRe
     if request.method in READ_METHODS and resource and resource.canonical in _CANCELLABLE_ROUTES:
         return await handler(request)
     return await asyncio.shield(handler(request))
+
+
+async def _handle_within_memory(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Read a large body only once the leader has the memory to decode it."""
+    if (byte_count := request.content_length or 0) <= _MAXIMUM_UNCHARGED_BODY_BYTES:
+        return await handler(request)
+    byte_count = min(byte_count, get_route(request).max_body_bytes)
+    release_bytes = await reserve_transfer(DECODING_FACTOR * byte_count)
+    try:
+        return await handler(request)
+    finally:
+        release_bytes()
 
 
 @web.middleware

@@ -1,5 +1,7 @@
 """The routes of registered models and their runs."""
 
+from functools import partial
+
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -7,7 +9,11 @@ from fewround.coordinator import catalog
 from fewround.coordinator.access.quotas import check_submission_size
 from fewround.coordinator.commits.keys import resolve_request_key
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.http.middleware import create_json_response, get_submitter
+from fewround.coordinator.http.middleware import (
+    create_json_response,
+    create_result_response,
+    get_submitter,
+)
 from fewround.coordinator.http.requests import identify_request, read_body, read_query
 from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.jobs.preparations import release_stored_sums
@@ -145,7 +151,15 @@ async def _import_result(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _get_document(request: web.Request, leader: Leader) -> web.Response:
-    return create_json_response(await load_model_document(request, leader))
+    load = partial(load_model_document, request, leader)
+    return await create_result_response(leader, await find_model_job(request, leader), load)
+
+
+async def find_model_job(request: web.Request, leader: Leader) -> str:
+    """Return the id of the job of `load_model_document`, or "" if there is none."""
+    name = records.get_model(leader.repository, request.match_info["name"]).name
+    result = await records.load_result(leader.repository, name, request.match_info["delivery"])
+    return (result and result.job_id) or ""
 
 
 async def load_model_document(request: web.Request, leader: Leader) -> bytes:

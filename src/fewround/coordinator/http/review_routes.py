@@ -12,10 +12,11 @@ from aiohttp import web
 from fewround.coordinator import catalog
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http.middleware import LeaderHandler, create_json_response
-from fewround.coordinator.http.model_routes import load_model_document
+from fewround.coordinator.http.model_routes import find_model_job, load_model_document
 from fewround.coordinator.http.requests import read_query
-from fewround.coordinator.http.route_table import Route
+from fewround.coordinator.http.route_table import JOB_PARAMETERS, Route
 from fewround.coordinator.leadership.leader import Leader
+from fewround.coordinator.result_memory import measure_results, reserve_decoding
 from fewround.errors import RefusalError
 from fewround.protocol.comparison import FitComparison
 from fewround.protocol.job_kinds import JOB_KINDS
@@ -36,6 +37,7 @@ from fewround.results.verification import verify_result
 _MAXIMUM_LISTED_BLOCK_COUNT = 100_000  # decoding a larger manifest would stall the event loop
 # Jobs and store writes need the other threads of the event loop's pool, which has at least five.
 _MAXIMUM_CONCURRENT_COUNT = 2
+_MAXIMUM_RESULT_BYTES = 3 * 2**27  # of one request; a fit of 2,000 parameters has up to 170 MB
 
 
 def create_review_routes() -> list[Route]:
@@ -109,6 +111,32 @@ def _limit_concurrency(handler: LeaderHandler, slots: asyncio.Semaphore) -> Lead
     return handle_request
 
 
+def _reserve_results(handler: LeaderHandler) -> LeaderHandler:
+    @wraps(handler)
+    async def handle_request(request: web.Request, leader: Leader) -> web.StreamResponse:
+        async with reserve_decoding(await _measure_request(request, leader)):
+            return await handler(request, leader)
+
+    return handle_request
+
+
+async def _measure_request(request: web.Request, leader: Leader) -> int:
+    """Return the bytes of the saved results that `request` names, or refuse too many."""
+    job_ids = [x for key, x in request.match_info.items() if key.endswith("job_id")]
+    job_ids += [x for name in JOB_PARAMETERS for x in request.query.getall(name, ())]
+    if "delivery" in request.match_info:
+        job_ids.append(await find_model_job(request, leader))
+    if (byte_count := await measure_results(leader.repository, job_ids)) > _MAXIMUM_RESULT_BYTES:
+        raise ApiError(
+            "invalid_request",
+            f"The {len(job_ids)} results of this request have {byte_count >> 20:,} MiB, and the "
+            f"limit is {_MAXIMUM_RESULT_BYTES >> 20} MiB. Save them as files, and pass those to "
+            "the `fewround` command instead.",
+        )
+    return byte_count
+
+
+@_reserve_results
 async def _get_report(request: web.Request, leader: Leader) -> web.Response:
     job = catalog.get_job(leader.repository, request.match_info["job_id"])
     evaluations = await _load_queried_results(request, leader, "evaluation", EvaluationResult)
@@ -123,6 +151,7 @@ async def _get_report(request: web.Request, leader: Leader) -> web.Response:
     return web.Response(text=page, content_type="text/html")
 
 
+@_reserve_results
 async def _get_model_report(request: web.Request, leader: Leader) -> web.Response:
     """An imported result has no job, so the page is that of the model's compact document."""
     content = await load_model_document(request, leader)
@@ -130,6 +159,7 @@ async def _get_model_report(request: web.Request, leader: Leader) -> web.Respons
     return web.Response(text=page, content_type="text/html")
 
 
+@_reserve_results
 async def _get_tables(request: web.Request, leader: Leader) -> web.Response:
     fit = await _load_result(leader, request.match_info["job_id"], FitResult)
     if (per_value := request.query.get("per_value", "false")) not in ("true", "false"):
@@ -143,6 +173,7 @@ async def _get_tables(request: web.Request, leader: Leader) -> web.Response:
     return web.Response(body=content, content_type="text/csv", charset="utf-8")
 
 
+@_reserve_results
 async def _get_export(request: web.Request, leader: Leader) -> web.Response:
     query = read_query(request)
     job_ids = [request.match_info["job_id"], *query.times]
@@ -155,6 +186,7 @@ async def _get_export(request: web.Request, leader: Leader) -> web.Response:
     return web.Response(body=export.content, content_type=EXPORT_FORMATS[query.format])
 
 
+@_reserve_results
 async def _get_verification(request: web.Request, leader: Leader) -> web.Response:
     fit = await _load_result(leader, request.match_info["job_id"], FitResult)
     recomputations = await _load_queried_results(
@@ -164,12 +196,14 @@ async def _get_verification(request: web.Request, leader: Leader) -> web.Respons
     return create_json_response(Verification(problems))
 
 
+@_reserve_results
 async def _get_comparison(request: web.Request, leader: Leader) -> web.Response:
     return create_json_response(
         await _present_result(compare_fits, *await _load_pair(request, leader))
     )
 
 
+@_reserve_results
 async def _get_comparison_report(request: web.Request, leader: Leader) -> web.Response:
     page = await _present_result(render_comparison, *await _load_pair(request, leader))
     return web.Response(text=page, content_type="text/html")

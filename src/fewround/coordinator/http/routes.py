@@ -11,7 +11,11 @@ from fewround.coordinator.access.quotas import check_submission_size
 from fewround.coordinator.commits.keys import resolve_request_key
 from fewround.coordinator.commits.steps import run_commit
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.http.middleware import create_json_response, get_submitter
+from fewround.coordinator.http.middleware import (
+    create_json_response,
+    create_result_response,
+    get_submitter,
+)
 from fewround.coordinator.http.requests import identify_request, read_body, read_query
 from fewround.coordinator.http.route_table import Route
 from fewround.coordinator.inventories.descriptions import describe_dataset, find_missing_files
@@ -183,7 +187,8 @@ async def _get_result(request: web.Request, leader: Leader) -> web.Response:
     status = await leader.jobs.wait_for_job(request.match_info["job_id"], query.wait)
     if status.status not in FINAL_STATES:
         return create_json_response(status, web.HTTPAccepted.status_code)
-    return create_json_response(await leader.jobs.load_result(status.job_id, query.manifest))
+    load = partial(leader.jobs.load_result, status.job_id, query.manifest)
+    return await create_result_response(leader, status.job_id, load)
 
 
 async def _cancel_job(request: web.Request, leader: Leader) -> web.Response:

@@ -3,7 +3,8 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, nullcontext
 from typing import NamedTuple, Protocol, cast
 
 import msgspec
@@ -21,6 +22,7 @@ from fewround.coordinator.inventories.submission_check import CheckResult, Submi
 from fewround.coordinator.jobs.job_lock import JobLock
 from fewround.coordinator.jobs.job_results import JobResults, audit_job_event
 from fewround.coordinator.manifests.documents import encode_unsuccessful_job
+from fewround.coordinator.result_memory import measure_results, reserve_decoding
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
 from fewround.protocol.api import (
     FINAL_STATES,
@@ -32,6 +34,7 @@ from fewround.protocol.api import (
 )
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.job_kinds import embed_fits, get_formula, get_job_kind, list_fit_references
+from fewround.protocol.specification import list_component_jobs
 from fewround.protocol.submission_digests import (
     compute_fits_digest,
     compute_submission_digest,
@@ -83,7 +86,7 @@ class JobSubmissions:
         self._results = results
         self._active_jobs = active_jobs
         self._submission_check = SubmissionCheck(repository, driver)
-        self._submission_lock = JobLock()
+        self._submission_lock, self._large_fits_lock = JobLock(), asyncio.Lock()
         self._unsaved_jobs: dict[str, _UnsavedJob] = {}  # by job id
         # The order of the jobs depends on the clocks of earlier leaders, so it only breaks ties.
         jobs = sorted(
@@ -105,7 +108,10 @@ class JobSubmissions:
             submitter.check_role("commit", "Overwriting an output")
         refused = await self._find_repeated_refusal(submission, submitter)
         check = await self._check_submission(submission, submitter)
-        async with self._submission_lock.acquire(get_job_kind(submission).name):
+        async with (
+            self._reserve_fits(submission),
+            self._submission_lock.acquire(get_job_kind(submission).name),
+        ):
             for other in list(self._unsaved_jobs.values()) if submission.idempotency_key else ():
                 if other.status.idempotency_key == submission.idempotency_key:
                     await other.has_ended.wait()
@@ -163,6 +169,19 @@ class JobSubmissions:
         """Free the idempotency key of the `deleted` job, unless a later job has it."""
         if self._job_ids_by_key.get(_get_scoped_key(deleted)) == deleted.job_id:
             del self._job_ids_by_key[_get_scoped_key(deleted)]
+
+    @asynccontextmanager
+    async def _reserve_fits(self, submission: AnySubmission) -> AsyncIterator[None]:
+        """Large fits are embedded one submission at a time, so that others wait for only one."""
+        models = getattr(getattr(submission, "model", None), "models", None)
+        job_ids = {x for x in list_fit_references(submission).values() if isinstance(x, str)}
+        job_ids.update(list_component_jobs(models).values())
+        byte_count = await measure_results(self._repository, job_ids)
+        async with (
+            reserve_decoding(byte_count, submission.priority) as reservation,
+            self._large_fits_lock if reservation.is_large else nullcontext(),
+        ):
+            yield
 
     def _find_keyed_job(self, status: JobStatus) -> JobStatus | None:
         """Return the latest job with the idempotency key of `status`."""

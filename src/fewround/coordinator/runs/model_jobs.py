@@ -15,6 +15,7 @@ from fewround.coordinator.models import decisions, records
 from fewround.coordinator.models.decisions import FitPlan
 from fewround.coordinator.models.lineage import list_new_deliveries
 from fewround.coordinator.models.registry import ModelRegistry
+from fewround.coordinator.result_memory import reserve_decoding
 from fewround.coordinator.runs.active_run import ActiveRun, VerifiedFit, log_internal_error
 from fewround.protocol.api import FINAL_STATES, FitSubmission, JobStatus, RefitSubmission
 from fewround.protocol.datasets import Snapshot
@@ -110,9 +111,10 @@ class ModelJobs:
             job = await self._jobs.wait_for_job(job.job_id, None)
         if job.status != "complete":
             return decisions.describe_unsuccessful_job(plan.model, target, job)
-        content = await self._jobs.load_result(job.job_id, "compact")
-        fit = await asyncio.to_thread(_verify_fit, plan, job.job_id, content)
-        del content
+        async with reserve_decoding(await repository.measure_result(job.job_id), run.priority):
+            content = await self._jobs.load_result(job.job_id, "compact")
+            fit = await asyncio.to_thread(_verify_fit, plan, job.job_id, content)
+            del content
         if isinstance(fit, str):
             fields = {"status": "refused", "job_id": job.job_id, "message": fit}
             return decisions.create_result(plan.model, target, **fields)

@@ -1,0 +1,124 @@
+"""The leader's account grants what fits, and no sequence of requests makes it wait for ever."""
+
+import asyncio
+import random
+
+import pytest
+
+from fewround.coordinator import memory_account, result_memory
+from fewround.coordinator.core import events
+from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
+from fewround.coordinator.memory_account import MemoryKind, Reservation, get_memory_account
+from tests.support.core_scenarios import Scenario
+from tests.support.stores import run_in_event_loop
+
+CAPACITY = memory_account._CAPACITY_BYTES
+SMALL = memory_account._MAXIMUM_SMALL_BYTES
+
+
+def request_bytes(byte_count, priority=0, kind=MemoryKind.JOB):
+    reservation = Reservation(get_memory_account(), kind, priority)
+    reservation.request_bytes(int(byte_count))
+    return reservation
+
+
+@run_in_event_loop
+async def test_large_requests_are_granted_by_priority_and_then_in_order():
+    holder = request_bytes(0.7 * CAPACITY)
+    first, medium = request_bytes(0.9 * CAPACITY), request_bytes(0.2 * CAPACITY)
+    urgent = request_bytes(0.9 * CAPACITY, priority=1)
+    for expected in (urgent, first, medium):
+        assert expected.byte_count == 0
+        holder.reduce_bytes(0)
+        assert get_memory_account().used_bytes == expected.byte_count > 0
+        holder = expected
+
+
+@run_in_event_loop
+async def test_small_jobs_and_documents_do_not_wait_for_large_jobs():
+    request_bytes(2 * CAPACITY)
+    assert request_bytes(CAPACITY).grant
+    assert request_bytes(SMALL, priority=-1).byte_count == SMALL
+    assert request_bytes(2 * SMALL, kind=MemoryKind.DOCUMENT).byte_count == 2 * SMALL
+    assert request_bytes(2 * SMALL, kind=MemoryKind.DOCUMENT).grant
+    assert get_memory_account().take_optional_bytes(2**28)
+    assert not get_memory_account().take_optional_bytes(1)
+
+
+@run_in_event_loop
+async def test_holder_gets_the_priority_of_a_request_that_waits_for_it():
+    holder, priorities = request_bytes(CAPACITY, priority=-5), []
+    holder.raise_priority = priorities.append
+    for priority in (-9, 100, 50):
+        request_bytes(CAPACITY, priority)
+    await asyncio.sleep(0)
+    assert priorities == [100]
+
+
+@run_in_event_loop
+async def test_stalled_transfer_loses_its_reservation(monkeypatch):
+    monkeypatch.setattr(result_memory, "_TRANSFER_TIMEOUT_SECONDS", 0.01)
+    await result_memory.reserve_transfer(CAPACITY)
+    release_bytes = await asyncio.wait_for(result_memory.reserve_transfer(CAPACITY), 60)
+    release_bytes()
+    assert get_memory_account().used_bytes == 0
+
+
+@pytest.mark.parametrize("seed", range(20))
+@run_in_event_loop
+async def test_growing_and_cancelled_reservations_all_end(seed, monkeypatch):
+    monkeypatch.setattr(memory_account, "_MINIMUM_TRIMMED_BYTES", 2**62)
+    generator, account, peaks = random.Random(seed), get_memory_account(), []
+
+    async def run_user():
+        kind, priority = generator.choice(list(MemoryKind)), generator.randrange(3)
+        with Reservation(account, kind, priority) as reservation:
+            for _ in range(generator.randrange(1, 5)):
+                limit = generator.choice([SMALL, SMALL, CAPACITY // 4, CAPACITY])
+                await reservation.reserve_bytes(byte_count := generator.randrange(limit))
+                assert reservation.byte_count >= byte_count
+                peaks.append(account.used_bytes)
+                for _ in range(generator.randrange(5)):
+                    await asyncio.sleep(0)
+                if generator.random() < 0.1:
+                    generator.choice(tasks).cancel()
+
+    tasks = [asyncio.create_task(run_user()) for _ in range(200)]
+    for _ in range(10_000):
+        await asyncio.sleep(0)
+    assert all(task.done() and (task.cancelled() or not task.exception()) for task in tasks)
+    assert account.used_bytes == 0
+    assert max(peaks) < (len(MemoryKind) + 2) * CAPACITY
+
+
+def open_waiting_jobs(scenario, count, **fields):
+    job_ids = [f"waiter-{index}" for index in range(count)]
+    for job_id in job_ids:
+        scenario.open_job(job_id, **fields)
+        if scenario.core.jobs[job_id].is_started:
+            scenario.handle_event(events.JobPaused(job_id, is_paused=True, waits_for_memory=True))
+    return job_ids
+
+
+def test_jobs_that_wait_for_memory_hold_up_new_jobs_but_not_the_holder():
+    scenario = Scenario(only="abcd")
+    scenario.start_exchange(job_id="holder")
+    job_ids = open_waiting_jobs(scenario, 20, priority=1)
+    scenario.advance_time(1)
+    assert sum(scenario.core.jobs[x].is_started for x in job_ids) == MAXIMUM_RUNNING_JOB_COUNT
+    scenario.outputs.clear()
+    scenario.complete_task("only")
+    assert [(type(x), x.job_id) for x in scenario.outputs] == [(events.ResumeProgram, "holder")]
+
+
+def test_jobs_that_wait_for_the_memory_of_a_delayed_job_time_out_with_it():
+    scenario = Scenario(first="ab", second="cd")
+    scenario.start_exchange(job_id="holder")
+    job_ids = open_waiting_jobs(scenario, 20, delay_timeout=5)
+    scenario.paused.add("second")
+    scenario.handle_event(events.WorkerDisconnected("second"))
+    scenario.outputs.clear()
+    scenario.advance_time(15)
+    assert {(type(x), x.job_id) for x in scenario.outputs} == {
+        (events.RefuseJob, job_id) for job_id in job_ids
+    }
