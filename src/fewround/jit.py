@@ -24,7 +24,7 @@ from numba.core import caching, cgutils, serialize
 from numba.core.ccallback import CFunc
 from numba.core.compiler import CompileResult
 from numba.core.registry import cpu_target
-from numba.extending import register_jitable
+from numba.extending import intrinsic, register_jitable
 
 from fewround.cache_files import read_cache_file, write_cache_file
 
@@ -141,3 +141,15 @@ def prefetch_address(builder: Any, address: Any) -> None:
     function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
     pointer = builder.inttoptr(address, cgutils.voidptr_t)
     builder.call(function, [pointer, cgutils.int32_t(0), cgutils.int32_t(3), cgutils.int32_t(1)])
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def cast_pointer(_: Any, address: Any, scalar_class: Any) -> Any:
+    """Return an integer address, or a pointer, as a pointer to a NumPy scalar type."""
+    result = numba.types.CPointer(scalar_class.instance_type)
+
+    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
+        convert = builder.bitcast if isinstance(address, numba.types.CPointer) else builder.inttoptr
+        return convert(arguments[0], context.get_value_type(result))
+
+    return result(address, scalar_class), generate

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from fewround.columns.hashing import hash_rows
-from fewround.columns.rare_rows import find_rare_rows, shorten_indices
 from fewround.columns.row_loops import find_used_entries, renumber_indices
 from fewround.protocol.rows import Column
 
@@ -28,20 +27,6 @@ def test_loops_equal_numpy(dtype, row_count, start):
     new_indices = generator.permutation(200).astype(np.uint8)
     renumber_indices(new_indices, indices, output := np.empty(len(indices), np.uint8))
     np.testing.assert_array_equal(output, new_indices[indices])
-
-
-@pytest.mark.parametrize("dtype", [np.uint8, np.uint16, np.uint32])
-def test_rare_rows_belong_to_their_array_even_if_its_address_is_reused(dtype):
-    generator = np.random.default_rng(0)
-    for common_index in range(20):
-        indices = np.full(10_047, common_index, dtype)
-        rows = np.unique(np.r_[0, generator.integers(5000, len(indices), 30), len(indices) - 1])
-        indices[rows] = generator.integers(100, 200, len(rows))
-        rare = find_rare_rows(indices)
-        assert (rare.common_index, rare.rows.tolist()) == (common_index, rows.tolist())
-        assert set(shorten_indices(indices)) == set(indices)
-        del indices
-    assert find_rare_rows(np.repeat([0, 1], 5000).astype(dtype)) is None
 
 
 def test_row_hashes_do_not_depend_on_a_dictionary_of_mostly_one_value():

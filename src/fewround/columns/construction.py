@@ -21,7 +21,6 @@ from fewround.columns.logical_types import (
 )
 from fewround.columns.memory import allocate_array, copy_array
 from fewround.columns.operations import expand_entries, get_entries, is_entirely_null
-from fewround.columns.rare_rows import shorten_indices
 from fewround.columns.row_loops import find_used_entries, renumber_indices
 from fewround.protocol.rows import Column, ColumnKind
 
@@ -109,7 +108,7 @@ def create_dictionary_column(
     kind: ColumnKind, indices: NDArray[Any], dictionary: NDArray[Any], nulls: Nulls
 ) -> Column:
     """Drop the unused entries of `dictionary`. A null row must repeat the index of another row."""
-    is_used = find_used_entries(shorten_indices(indices), len(dictionary))
+    is_used = find_used_entries(indices, len(dictionary))
     used_count = int(np.count_nonzero(is_used))
     dtype = select_index_dtype(used_count)
     if used_count < len(dictionary) or dtype != indices.dtype:

@@ -12,66 +12,42 @@ from numpy.typing import NDArray
 
 from fewround.columns.construction import get_nulls
 from fewround.columns.decimals import mark_long_entries, parse_decimals
+from fewround.columns.hash_loops import RowSums, hash_values
 from fewround.columns.operations import get_entries
-from fewround.columns.rare_rows import find_rare_rows
-from fewround.columns.row_loops import (
-    add_entries,
-    add_float_hashes,
-    digest_texts,
-    mix_words,
-    narrow_short_decimals,
-)
+from fewround.columns.rare_rows import RareRows
+from fewround.columns.row_loops import digest_texts, mix_words
 from fewround.columns.text import compose_accents, compose_column
 from fewround.protocol.hash_samples import Hashes
 from fewround.protocol.rows import Column
 
-_TILE_ROW_COUNT = 2**16  # keeps the temporary arrays in the CPU cache
 _EXAMINED_ROW_COUNT = 4096
 _MINIMUM_IDENTIFIER_ROW_COUNT = 256  # fewer rows often differ by chance
 
 
 def hash_rows(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashes:
     """Return a 63-bit hash of each row. A null, a NaN and an absent column are the same."""
-    return mix_row_sums(sum_column_hashes(columns, row_count, salt), salt)
+    sums = RowSums(row_count)
+    add_column_hashes(sums, columns, {}, salt)
+    sums.mix_sums(salt)
+    return sums.compute_sums()[0]
 
 
-def mix_row_sums(sums: Hashes, salt: int) -> Hashes:
-    """Replace the result of `sum_column_hashes` with the hashes of its rows."""
-    for start in range(0, len(sums), _TILE_ROW_COUNT):
-        tile = sums[start : start + _TILE_ROW_COUNT]
-        np.right_shift(mix_words(tile, salt), np.uint64(1), out=tile)
-    return sums
-
-
-def sum_column_hashes(columns: Mapping[str, Column], row_count: int, salt: int) -> Hashes:
-    """Return a sum for each row. The sums of disjoint sets of columns add up."""
-    seeds = {name: xxhash.xxh3_64_intdigest(name.encode(), salt) for name in columns}
-    entries: dict[str, Hashes] = {}
+def add_column_hashes(
+    sums: RowSums, columns: Mapping[str, Column], rare_rows: RareRows, salt: int
+) -> None:
+    """`columns` and `rare_rows` are as in `CompactColumns`."""
     for name, column in columns.items():
-        if column.dictionary is not None:
-            entries[name] = _hash_entries(compose_column(parse_decimals(column)), seeds[name])
-    all_rare_rows = {
-        name: rare
-        for name in entries
-        if columns[name].nulls is None and (rare := find_rare_rows(columns[name].values))
-    }
-    others = {name: column for name, column in columns.items() if name not in all_rare_rows}
-    constant = sum(int(entries[name][rare.common_index]) for name, rare in all_rare_rows.items())
-    hashes = np.empty(row_count, np.uint64)
-    for start in range(0, row_count, _TILE_ROW_COUNT):
-        tile = slice(start, start + _TILE_ROW_COUNT)
-        hashes[tile] = np.uint64(constant % 2**64)
-        for name, column in others.items():
-            totals = hashes[tile] if column.nulls is None else np.zeros_like(hashes[tile])
-            if name in entries:
-                add_entries(entries[name], column.values[tile], totals)
-            else:
-                _add_hashes(column.values[tile], seeds[name], totals)
-            if column.nulls is not None:
-                hashes[tile] += totals * ~column.nulls[tile]
-    for name, rare in all_rare_rows.items():
-        hashes[rare.rows] += entries[name][rare.indices] - entries[name][rare.common_index]
-    return hashes
+        seed = xxhash.xxh3_64_intdigest(name.encode(), salt)
+        if column.dictionary is None and name not in rare_rows:
+            sums.add_values(column.values, column.nulls, seed)
+            continue
+        hashes = _hash_entries(compose_column(parse_decimals(column)), seed)
+        if name not in rare_rows:
+            sums.add_indices(hashes, column.values, column.nulls)
+            continue
+        hashes = hashes if column.dictionary is None else hashes.take(column.values)
+        hashes = hashes if column.nulls is None else hashes * ~column.nulls
+        sums.add_rare_rows(hashes, rare_rows[name])
 
 
 def examine_rows(values: NDArray[Any]) -> NDArray[Any]:
@@ -126,20 +102,13 @@ def _digest_labels(labels: Iterable[str]) -> Hashes:
 
 
 def _hash_entries(column: Column, seed: int) -> Hashes:
-    hashes = np.zeros(len(get_entries(column)), np.uint64)
-    _add_hashes(get_entries(column), seed, hashes)
+    entries = get_entries(column)
+    # A writer may store the same integers as floats, as pandas does if one of them is null.
+    # As in a factor's labels, 0.1 equals its nearest float32.
+    hashes = hash_values(
+        _digest_labels(entries.tolist()) if entries.dtype == object else entries, seed
+    )
     if column.exact_texts is not None:
         is_long = mark_long_entries(column)
         hashes[is_long] = mix_words(_digest_labels(column.exact_texts[is_long]), seed)
     return hashes
-
-
-def _add_hashes(values: NDArray[Any], seed: int, totals: Hashes) -> None:
-    if values.dtype.kind == "f":
-        # A writer may store the same integers as floats, as pandas does if one of them is null.
-        # As in a factor's labels, 0.1 equals its nearest float32.
-        add_float_hashes(narrow_short_decimals(values), seed, totals)
-    elif values.dtype == object:
-        totals += mix_words(_digest_labels(values.tolist()), seed)
-    else:
-        totals += mix_words(values.astype(np.int64, copy=False).view(np.uint64), seed)

@@ -1,55 +1,84 @@
 """The few rows in which a nearly constant column, such as one of claims, has another value."""
 
-import weakref
-from functools import partial
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 import numpy as np
 from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
+from fewround.columns.memory import allocate_array
 from fewround.columns.row_loops import view_bits
 from fewround.jit import define_kernel
+from fewround.protocol.rows import Column
 
 _LINE_WORD_COUNT = 8
-_EXAMINED_ROW_COUNT = 4096
-_MAXIMUM_RARE_SHARE = 1 / 64
+
+RareRows = Mapping[str, NDArray[np.uint32]]  # by column name, the `rows` of a `RareColumn`
 
 
-class RareRows(NamedTuple):
-    common_index: int
+class RareColumn(NamedTuple):
+    """All but `rows` have the *common* value. No row is null."""
+
+    compact: Column  # with a dictionary: one row for each of `rows`, and then the common value
     rows: NDArray[np.uint32]  # ascending
-    indices: NDArray[Any]  # of `rows`
+    row_count: int
+
+    def expand_rows(self) -> Column:
+        indices = self.compact.values
+        values = allocate_array(self.row_count, indices.dtype)
+        values.fill(indices[-1])
+        values[self.rows] = indices[:-1]
+        return replace(self.compact, values=values)
 
 
-_RESULTS: dict[int, tuple[object, RareRows]] = {}  # by the id of an array, with a weak reference
+def expand_column(column: Column | RareColumn) -> Column:
+    return column.expand_rows() if isinstance(column, RareColumn) else column
 
 
-def find_rare_rows(indices: NDArray[Any]) -> RareRows | None:
-    """Return None unless nearly all `indices`, which must never change, are equal.
+@dataclass(frozen=True, eq=False)
+class CompactColumns(Mapping[str, Column]):
+    """A commit's columns, of which a `RareColumn` is expanded only if it is looked up.
 
-    The result is kept while `indices` exists. The decoder computes it while they are in the
-    processor's cache, so that the row hashes and the sparse table need no further pass.
+    Fifty columns of claims would otherwise take most of a batch's memory.
     """
-    if item := _RESULTS.get(key := id(indices)):
-        return item[1]
-    head = indices[:_EXAMINED_ROW_COUNT]
-    if len(head) < _EXAMINED_ROW_COUNT or not indices.flags.c_contiguous:
-        return None
-    if np.count_nonzero(head != (common_index := head[-1])) >= _MAXIMUM_RARE_SHARE * len(head):
-        return None
-    rows = np.empty(len(indices) + 1, np.uint32)
-    if (count := list_other_rows(indices, int(common_index), rows)) > len(indices) // 16:
-        return None
-    result = RareRows(int(common_index), rows[:count].copy(), indices[rows[:count]])
-    _RESULTS[key] = weakref.ref(indices, partial(_RESULTS.pop, key)), result
-    return result
+
+    compact: Mapping[str, Column]  # each has the type and the set of values of its whole column
+    rare_rows: RareRows = field(default_factory=dict)
+    row_count: int = 0
+    _expanded: dict[str, Column] = field(default_factory=dict)  # shared with `select_columns`
+
+    def __getitem__(self, name: str) -> Column:
+        column = self.compact[name]
+        if name not in self.rare_rows:
+            return column
+        if name not in self._expanded:
+            rare = RareColumn(column, self.rare_rows[name], self.row_count)
+            self._expanded[name] = rare.expand_rows()
+        return self._expanded[name]
+
+    def __contains__(self, name: object) -> bool:
+        return name in self.compact
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self.compact)
+
+    def __len__(self) -> int:
+        return len(self.compact)
+
+    def select_columns(self, names: Iterable[str]) -> "CompactColumns":
+        return replace(self, compact={name: self.compact[name] for name in names})
 
 
-def shorten_indices(indices: NDArray[Any]) -> NDArray[Any]:
-    """Return an array with the same set of values."""
-    rare = find_rare_rows(indices)
-    return np.append(rare.indices, indices.dtype.type(rare.common_index)) if rare else indices
+def collect_columns(columns: Mapping[str, Column | RareColumn], row_count: int) -> CompactColumns:
+    compact = {name: x.compact if isinstance(x, RareColumn) else x for name, x in columns.items()}
+    rare_rows = {name: x.rows for name, x in columns.items() if isinstance(x, RareColumn)}
+    return CompactColumns(compact, rare_rows, row_count)
+
+
+def view_compactly(columns: Mapping[str, Column]) -> CompactColumns:
+    return columns if isinstance(columns, CompactColumns) else CompactColumns(columns)
 
 
 def list_other_rows(values: NDArray[Any], bits: int, rows: NDArray[np.uint32]) -> int:

@@ -22,7 +22,7 @@ _RUN_LENGTH = 64  # of equal indices that a loop skips at once, as in a column o
 _SPARSE_INTERVAL = 16  # hardware prefetchers do not follow indices that are further apart
 _PREFETCH_DISTANCE = 64  # in indices
 # By a float64's exponent bits, the exact power of ten that gives it 6 or 7 digits before the point.
-_DECIMAL_SCALES = np.array([float(10**exponent) for exponent in range(23)])[
+DECIMAL_SCALES = np.array([float(10**exponent) for exponent in range(23)])[
     np.clip(5 - np.floor(np.arange(-1023, 1025) * np.log10(2)), 0, 22).astype(int)
 ]
 
@@ -81,11 +81,6 @@ def mix_words(words: NDArray[np.uint64], increment: int) -> NDArray[np.uint64]:
     return hashes
 
 
-def add_entries(entries: NDArray[np.uint64], indices: NDArray[Any], totals: NDArray[Any]) -> None:
-    """Compute `totals += entries[indices]` for valid, unsigned `indices`."""
-    _add_entries(view_bits(entries), view_bits(indices), totals)
-
-
 def renumber_indices(
     new_indices: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]
 ) -> None:
@@ -93,26 +88,19 @@ def renumber_indices(
     _renumber_indices(view_bits(new_indices), *_view_runs(indices), output)
 
 
-def add_float_hashes(values: NDArray[Any], increment: int, totals: NDArray[np.uint64]) -> None:
-    """Add `mix_words` of each whole number's integer, or else of its bits. A NaN adds nothing."""
-    floats = (values if values.dtype == np.float32 else values.astype(float, copy=False)).view()
-    floats.flags.writeable = False
-    _add_float_hashes(floats, np.uint64(increment), totals)
-
-
 def narrow_short_decimals(values: NDArray[Any]) -> NDArray[Any]:
     """Round each fraction of at most 6 significant digits to float32, which tells those apart."""
     if values.dtype != np.float64:
         return values
     output = values.copy()
-    _narrow_short_decimals(output, _DECIMAL_SCALES)
+    narrow_decimals_in_place(output, DECIMAL_SCALES)
     return output
 
 
 def restore_decimals(values: NDArray[Any], digit_count: int) -> NDArray[np.float64]:
     """Replace each float32 fraction with its shortest decimal, if that has up to `digit_count`."""
     output = values.astype(np.float64)
-    _restore_decimals(output, _DECIMAL_SCALES, digit_count)
+    _restore_decimals(output, DECIMAL_SCALES, digit_count)
     return output
 
 
@@ -140,11 +128,9 @@ def find_band_indices(
 def compile_row_loops() -> None:
     for float_type in (np.float32, np.float64):
         find_band_indices(np.zeros(1, float_type), np.zeros(1), np.zeros(1))
-        add_float_hashes(np.zeros(1, float_type), 0, np.zeros(1, np.uint64))
     for index_type in (np.uint8, np.uint16, np.uint32):
         indices = np.zeros(1, index_type)
         find_used_entries(indices, 1)
-        add_entries(np.zeros(1, np.uint64), indices, np.zeros(1, np.uint64))
         for new_type in (np.uint8, np.uint16, np.uint32):
             renumber_indices(np.zeros(1, new_type), indices, np.zeros(1, new_type))
         for entry_type in (np.uint8, np.uint16, np.uint32, np.uint64):
@@ -162,12 +148,6 @@ def compile_row_loops() -> None:
 def _gather_entries(entries: NDArray[Any], indices: NDArray[Any], output: NDArray[Any]) -> None:
     for row in range(len(indices)):
         output[row] = entries[indices[row]]
-
-
-@define_kernel
-def _add_entries(entries: NDArray[Any], indices: NDArray[Any], totals: NDArray[Any]) -> None:
-    for row in range(len(indices)):
-        totals[row] += entries[indices[row]]
 
 
 @define_inline
@@ -253,24 +233,14 @@ def _mark_entries(indices: NDArray[Any], words: NDArray[Any], is_used: NDArray[n
 
 
 @define_subroutine
-def _mix_word(state: np.uint64) -> np.uint64:
+def mix_word(state: np.uint64) -> np.uint64:
     state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
     return state ^ (state >> np.uint64(31))
 
 
 @define_kernel
-def _add_float_hashes(values: NDArray[Any], increment: np.uint64, totals: NDArray[Any]) -> None:
-    for row in range(len(values)):
-        value = np.float64(values[row])
-        is_whole = (value == np.floor(value)) & (value >= -(2.0**63)) & (value < 2.0**63)
-        integer = np.uint64(np.int64(value if is_whole else 0.0))
-        word = integer if is_whole else np.float64(value).view(np.uint64)
-        totals[row] += _mix_word(word + increment) * np.uint64(not np.isnan(value))
-
-
-@define_kernel
-def _narrow_short_decimals(values: NDArray[np.float64], scales: NDArray[np.float64]) -> None:
+def narrow_decimals_in_place(values: NDArray[np.float64], scales: NDArray[np.float64]) -> None:
     for row in range(len(values)):
         value = np.float64(values[row])
         scale = scales[(value.view(np.uint64) >> np.uint64(52)) & np.uint64(2047)]
@@ -304,7 +274,7 @@ def _mix_bits(bits: NDArray[np.uint64], increment: np.uint64, hashes: NDArray[An
     """Write the upper bits of each output, as many as `hashes` holds."""
     shift = np.uint64(64 - 8 * hashes.itemsize)
     for row in range(len(bits)):
-        hashes[row] = _mix_word(bits[row] + increment) >> shift
+        hashes[row] = mix_word(bits[row] + increment) >> shift
 
 
 @define_kernel

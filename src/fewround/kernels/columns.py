@@ -13,8 +13,8 @@ from numba import types
 from numba.core import cgutils
 from numpy.typing import NDArray
 
-from fewround.jit import compile_callback, define_inline
-from fewround.kernels.intrinsics import Pointer, advance_pointer, cast_pointer, define_intrinsic
+from fewround.jit import cast_pointer, compile_callback, define_inline
+from fewround.kernels.intrinsics import Pointer, advance_pointer, define_intrinsic
 from fewround.kernels.vector_ir import (
     broadcast_scalar,
     emit_cases,

@@ -43,18 +43,6 @@ def get_pointer(_: Any, array: Any) -> Any:
 
 
 @define_intrinsic
-def cast_pointer(_: Any, address: Any, scalar_class: Any) -> Any:
-    """Return an integer address, or a pointer, as a pointer to a NumPy scalar type."""
-    result = types.CPointer(scalar_class.instance_type)
-
-    def generate(context: Any, builder: Any, _: Any, arguments: Any) -> Any:
-        convert = builder.bitcast if isinstance(address, types.CPointer) else builder.inttoptr
-        return convert(arguments[0], context.get_value_type(result))
-
-    return result(address, scalar_class), generate
-
-
-@define_intrinsic
 def advance_pointer(_: Any, pointer: Any, _element_count: Any) -> Any:
     def generate(_context: Any, builder: Any, _: Any, arguments: Any) -> Any:
         return builder.gep(arguments[0], [arguments[1]])

@@ -5,8 +5,8 @@ from typing import Any
 import numpy as np
 from numba import types
 
-from fewround.jit import define_inline
-from fewround.kernels.intrinsics import Pointer, advance_pointer, cast_pointer
+from fewround.jit import cast_pointer, define_inline
+from fewround.kernels.intrinsics import Pointer, advance_pointer
 from fewround.kernels.vector_ir import LANE_COUNT, emit_loop, load_vector
 from fewround.protocol.aggregate import FloatArray
 

@@ -11,7 +11,7 @@ from llvmlite import ir
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
-from fewround.jit import define_kernel, define_subroutine
+from fewround.jit import define_inline, define_kernel, define_subroutine
 
 Bytes = NDArray[np.uint8]
 
@@ -19,6 +19,7 @@ Bytes = NDArray[np.uint8]
 ZERO: Any = np.int64(0)
 ONE: Any = np.int64(1)
 PADDING_BYTES = 8  # `decode_runs` may overwrite this many bytes after the last value
+_PACKED = -1
 
 
 def _get_word_pointer(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
@@ -100,31 +101,75 @@ def decode_runs(data: Bytes, bit_width: int, output: Bytes, item_size: int, coun
         return False
     position = index = ZERO
     while index < count:
-        header, position = read_varint(data, position)
-        is_packed, length = header & 1, header >> 1
-        if length == 0 or length > 2**31:
+        value_count, word, start, position = _read_run(data, position, bit_width, count - index)
+        if not value_count:
             return False
-        value_count = min(8 * length if is_packed else length, count - index)
-        run_bytes = length * bit_width if is_packed else (bit_width + 7) // 8
-        if is_packed and 8 * length < value_count + 8:
-            # Some writers omit the padding of the last packed group.
-            run_bytes = (value_count * bit_width + 7) // 8
-        if position + run_bytes > len(data) or (not is_packed and length > value_count):
-            return False
-        if is_packed:
-            _unpack_run(data, position, bit_width, output, item_size, index, value_count)
+        if word == _PACKED:
+            _unpack_run(data, start, bit_width, output, item_size, index, value_count)
         else:
-            word = read_word(data, position) & ((1 << 8 * run_bytes) - 1)
-            if word >> bit_width:
-                return False
             word |= word << 8 if item_size == 1 else 0
             word |= word << 16 if item_size <= 2 else 0
             word |= word << 32
             for offset in range(index * item_size, (index + value_count) * item_size, 8):
                 _store_word(output, offset, word)
-        position += run_bytes
         index += value_count
     return True
+
+
+@define_subroutine
+def list_rare_values(
+    data: Bytes, bit_width: int, first_row: int, stop_row: int, table: NDArray[np.uint32]
+) -> bool:
+    """Append to `table` the rows that lack the value of the first repeating run, and their values.
+
+    Column 0 of `table` has the number of its rows, and that value plus one once it is known.
+    Returns False if `data` is invalid or `table` is full.
+    """
+    if bit_width > 31:
+        return False
+    position, row, count = ZERO, first_row, ZERO + table[0, 0]
+    common_value, mask = ZERO + table[1, 0] - 1, (1 << bit_width) - 1
+    while row < stop_row:
+        value_count, value, start, position = _read_run(data, position, bit_width, stop_row - row)
+        if not value_count:
+            return False
+        is_packed = value == _PACKED
+        common_value = value if common_value < 0 and not is_packed else common_value
+        if is_packed or value != common_value:
+            if count + value_count >= table.shape[1]:
+                return False
+            for offset in range(value_count):
+                if is_packed:
+                    bit = offset * bit_width
+                    value = (read_word(data, start + (bit >> 3)) >> (bit & 7)) & mask
+                table[0, count + 1], table[1, count + 1] = row + offset, value
+                count += value != common_value
+        row += value_count
+    table[0, 0], table[1, 0] = count, common_value + 1
+    return True
+
+
+@define_inline
+def _read_run(data: Bytes, position: int, bit_width: int, limit: int) -> tuple[int, int, int, int]:
+    """Return a run's number of values, its value or `_PACKED`, and the range of its bytes.
+
+    The number is at most `limit`, and 0 for an invalid run.
+    """
+    header, position = read_varint(data, position)
+    is_packed, length = header & 1, header >> 1
+    if length == 0 or length > 2**31:
+        return 0, 0, 0, 0
+    value_count = min(8 * length if is_packed else length, limit)
+    run_bytes = length * bit_width if is_packed else (bit_width + 7) // 8
+    if is_packed and 8 * length < value_count + 8:
+        # Some writers omit the padding of the last packed group.
+        run_bytes = (value_count * bit_width + 7) // 8
+    if position + run_bytes > len(data) or (not is_packed and length > value_count):
+        return 0, 0, 0, 0
+    if is_packed:
+        return value_count, _PACKED, position, position + run_bytes
+    value = read_word(data, position) & ((1 << 8 * run_bytes) - 1)
+    return 0 if value >> bit_width else value_count, value, position, position + run_bytes
 
 
 @define_subroutine

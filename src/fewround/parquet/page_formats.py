@@ -41,6 +41,7 @@ from fewround.parquet.page_headers import (
     STORED_SIZE,
     VALUE_COUNT,
     Pages,
+    has_checksums,
 )
 from fewround.parquet.pages import ZSTD_CONTEXT, decode_chunk_values
 from fewround.protocol.rows import Column, ColumnKind
@@ -134,7 +135,7 @@ def find_value_format(column: pq.ColumnSchema, arrow_type: pa.DataType) -> Value
 
 def prepare_pages(data: Bytes, pages: Pages, codec: int) -> tuple[Bytes, int]:
     """Return the input and the Zstandard context of the page loop. `pages` may be modified."""
-    if pages[:, CHECKSUM].max() >= 0:
+    if has_checksums(pages):
         for offset, size, checksum in pages[:, [OFFSET, STORED_SIZE, CHECKSUM]].tolist():
             if checksum >= 0 and zlib_ng.crc32(data.data[offset : offset + size]) != checksum:
                 raise UnsupportedChunkError

@@ -1,5 +1,7 @@
 """The table of a column chunk's pages, parsed from their headers."""
 
+from typing import Any, NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -30,24 +32,103 @@ _PLAIN, _PLAIN_DICTIONARY, _RLE, _RLE_DICTIONARY = 0, 2, 3, 8
 _PAGES_PER_CALL = 512
 
 
-def parse_pages(data: Bytes, is_optional: bool) -> tuple[Pages, int]:
+class PageSelection(NamedTuple):
+    """The data pages that overlap some rows of a chunk, and its dictionary page if they need it."""
+
+    pages: Pages  # their offsets are relative to `start`
+    first_row: int
+    row_count: int
+    entry_count: int  # of the dictionary
+    has_values: int  # 1 if some data page is PLAIN
+    largest_size: int  # of the data pages, decompressed
+    total_size: int  # likewise
+    start: int  # the file offsets of the first page, of the first data page, and of the end
+    data_start: int
+    stop: int
+
+
+def parse_pages(data: Bytes, is_optional: bool, offset: int = 0) -> tuple[Pages, int]:
     """Parse up to 512 pages, until `data` ends or a header is invalid or unsupported.
 
-    Also returns the position of the next header, which may be after the end of `data`.
+    `offset` is that of `data` in its file. Also returns the position of the next header in `data`,
+    which may be after its end.
     """
     pages = np.empty((_PAGES_PER_CALL, CHECKSUM + 1), np.int64)
-    page_count, position = _fill_pages(data, is_optional, pages, create_fields())
+    page_count, position = _fill_pages(data, is_optional, offset, pages, create_fields())
     return pages[:page_count], position
 
 
+def select_pages(pages: Pages, start: int, stop: int) -> PageSelection:
+    """`pages` must have passed `count_chunk_rows`, and have the rows `start` to `stop`."""
+    page_count, *fields = _copy_pages(pages, start, stop, selected := np.empty_like(pages))
+    return PageSelection(selected[:page_count], *fields)
+
+
 @define_kernel
-def _fill_pages(data: Bytes, is_optional: bool, pages: Pages, fields: Fields) -> tuple[int, int]:
+def count_chunk_rows(pages: Pages) -> int:
+    """Return -1 unless at most one dictionary page precedes the indices, and those the values."""
+    row_count: int = ZERO
+    for index in range(len(pages)):
+        content = pages[index, CONTENT]
+        if index and (content == DICTIONARY or content < pages[index - 1, CONTENT]):
+            return -1
+        row_count += pages[index, VALUE_COUNT] * (content != DICTIONARY)
+    return row_count
+
+
+@define_kernel
+def has_checksums(pages: Pages) -> bool:
+    largest = -1
+    for index in range(len(pages)):
+        largest = max(largest, pages[index, CHECKSUM])
+    return largest >= 0
+
+
+@define_kernel
+def _copy_pages(pages: Pages, start: int, stop: int, selected: Pages) -> tuple[Any, ...]:
+    """Return the number of `selected` pages, and the other fields of a `PageSelection`."""
+    has_dictionary = pages[0, CONTENT] == DICTIONARY
+    first, first_row = np.int64(has_dictionary), ZERO
+    while first_row + pages[first, VALUE_COUNT] <= start:
+        first, first_row = first + 1, first_row + pages[first, VALUE_COUNT]
+    end, row_count, largest_size, total_size = first, ZERO, ZERO, ZERO
+    while first_row + row_count < stop:
+        row_count += pages[end, VALUE_COUNT]
+        largest_size = max(largest_size, pages[end, DECODED_SIZE])
+        total_size += pages[end, DECODED_SIZE]
+        end += 1
+    dictionary_count = np.int64(has_dictionary and pages[first, CONTENT] == INDICES)
+    page_count = dictionary_count + end - first
+    offset = pages[0 if dictionary_count else first, OFFSET]
+    for index in range(page_count):
+        source = 0 if index < dictionary_count else first + index - dictionary_count
+        for field in range(pages.shape[1]):
+            selected[index, field] = pages[source, field]
+        selected[index, OFFSET] -= offset
+    return (
+        page_count,
+        first_row,
+        row_count,
+        dictionary_count * pages[0, VALUE_COUNT],
+        np.int64(pages[end - 1, CONTENT] == VALUES),
+        largest_size,
+        total_size,
+        offset,
+        pages[first, OFFSET],
+        pages[end - 1, OFFSET] + pages[end - 1, STORED_SIZE],
+    )
+
+
+@define_kernel
+def _fill_pages(
+    data: Bytes, is_optional: bool, data_offset: int, pages: Pages, fields: Fields
+) -> tuple[int, int]:
     page_count, position = ZERO, ZERO
     while page_count < len(pages):
         offset = parse_struct(data, position, fields)
         if offset < 0 or not _describe_page(fields[0], fields[1], is_optional, pages[page_count]):
             break
-        pages[page_count, OFFSET] = offset
+        pages[page_count, OFFSET] = data_offset + offset
         position = offset + pages[page_count, STORED_SIZE]
         page_count += 1
     return page_count, position

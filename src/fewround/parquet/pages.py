@@ -14,7 +14,15 @@ from numpy.typing import NDArray
 from zstandard.backend_cffi import ffi, lib  # type: ignore[attr-defined]
 
 from fewround.jit import define_kernel, define_subroutine
-from fewround.parquet.bit_packing import ONE, ZERO, Bytes, decode_runs, read_varint, read_word
+from fewround.parquet.bit_packing import (
+    ONE,
+    ZERO,
+    Bytes,
+    decode_runs,
+    list_rare_values,
+    read_varint,
+    read_word,
+)
 from fewround.parquet.labels import Slots, encode_labels
 from fewround.parquet.page_headers import (
     CONTENT,
@@ -83,19 +91,12 @@ def decode_pages(
     for page in pages:
         if not is_valid:
             break
-        stored = data[page[OFFSET] : page[OFFSET] + page[STORED_SIZE]]
-        level_size = max(page[LEVEL_SIZE], 0)
         buffer = dictionary if page[CONTENT] == DICTIONARY else scratch
-        level_data, body = stored[:level_size], buffer[: page[DECODED_SIZE] - level_size]
-        is_compressed = zstd_context != 0 and page[IS_COMPRESSED] != 0
-        is_valid = _decompress_body(zstd_context, is_compressed, stored[level_size:], body)
+        is_valid, level_data, body = _read_page(data, page, zstd_context, buffer, len(levels) > 0)
         if page[CONTENT] == DICTIONARY or not is_valid:
             continue
         count = page[VALUE_COUNT]
         if len(levels):
-            if page[LEVEL_SIZE] < 0:
-                level_stop = 4 + (read_word(body, ZERO) & 0xFFFFFFFF)
-                level_data, body = body[4:level_stop], body[level_stop:]
             count = _decode_levels(level_data, levels, row_count, count, value_count < row_count)
             is_valid = count >= 0
         if count > 0 and page[CONTENT] == INDICES:
@@ -116,6 +117,50 @@ def decode_pages(
         row_count += page[VALUE_COUNT]
         value_count += count
     return (index_count, value_count) if is_valid else (-1, -1)
+
+
+@define_kernel
+def decode_rare_pages(
+    data: Bytes,
+    pages: Pages,
+    zstd_context: int,
+    scratch: Bytes,
+    dictionary: Bytes,
+    is_optional: bool,
+    start: int,
+    stop: int,
+    table: NDArray[np.uint32],
+) -> int:
+    """Decode a dictionary page and pages of indices, of which most are equal and none is null.
+
+    `table` receives the other rows from `start` to `stop`, counted from `start`, and below them
+    their indices and then the common one. Returns the number of those rows, or -1 if the pages
+    are invalid or have other content.
+    """
+    table[0, 0] = table[1, 0] = 0
+    row_count = ZERO
+    for page in pages:
+        buffer = dictionary if page[CONTENT] == DICTIONARY else scratch
+        is_valid, level_data, body = _read_page(data, page, zstd_context, buffer, is_optional)
+        if is_valid and page[CONTENT] == DICTIONARY:
+            continue
+        if not (is_valid and len(body)):
+            return -1
+        if is_optional and not _has_no_nulls(level_data, page[VALUE_COUNT]):
+            return -1
+        first_row, row_count = row_count, row_count + page[VALUE_COUNT]
+        if not list_rare_values(body[1:], ZERO + body[0], first_row, row_count, table):
+            return -1
+    count, common_index = ZERO, ZERO + table[1, 0] - 1
+    largest_index = common_index
+    for position in range(1, table[0, 0] + 1):
+        row, index = table[0, position], table[1, position]
+        table[0, count], table[1, count] = row - start, index
+        count += start <= row < stop and index != common_index
+        largest_index = max(largest_index, index)
+    table[1, count] = common_index
+    is_valid = common_index >= 0 and largest_index < pages[0, VALUE_COUNT]
+    return count if is_valid and count < stop - start else -1
 
 
 @define_kernel
@@ -214,6 +259,29 @@ def _gather_checked(
 
 
 @define_subroutine
+def _read_page(
+    data: Bytes, page: NDArray[np.int64], zstd_context: int, buffer: Bytes, is_optional: bool
+) -> tuple[bool, Bytes, Bytes]:
+    """Decompress `page` into `buffer`. Return whether it is valid, its levels and its values."""
+    stored = data[page[OFFSET] : page[OFFSET] + page[STORED_SIZE]]
+    level_size = max(page[LEVEL_SIZE], 0)
+    level_data, body = stored[:level_size], buffer[: page[DECODED_SIZE] - level_size]
+    is_compressed = zstd_context != 0 and page[IS_COMPRESSED] != 0
+    is_valid = _decompress_body(zstd_context, is_compressed, stored[level_size:], body)
+    if is_optional and page[LEVEL_SIZE] < 0 and page[CONTENT] != DICTIONARY:
+        level_stop = 4 + (read_word(body, ZERO) & 0xFFFFFFFF)
+        level_data, body = body[4:level_stop], body[level_stop:]
+    return is_valid, level_data, body
+
+
+@define_subroutine
+def _has_no_nulls(level_data: Bytes, count: int) -> bool:
+    """Return whether the levels are one run of `count` ones."""
+    header, position = read_varint(level_data, ZERO)
+    return bool(header == 2 * count and position < len(level_data) and level_data[position] == 1)
+
+
+@define_subroutine
 def _decompress_body(context: int, is_compressed: bool, body: Bytes, target: Bytes) -> bool:
     """Return whether `body` fills `target` exactly."""
     if not is_compressed:
@@ -226,8 +294,7 @@ def _decompress_body(context: int, is_compressed: bool, body: Bytes, target: Byt
 @define_subroutine
 def _decode_levels(data: Bytes, levels: Bytes, start: int, count: int, has_nulls: bool) -> int:
     """Count a page's rows that are not null, or return -1. Write `levels` only if needed."""
-    header, position = read_varint(data, ZERO)
-    if not has_nulls and header == 2 * count and position < len(data) and data[position] == 1:
+    if not has_nulls and _has_no_nulls(data, count):
         return count
     if not decode_runs(data, ONE, levels[start:], ONE, count):
         return -1

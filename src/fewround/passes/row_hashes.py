@@ -1,18 +1,20 @@
 """The pass of a commit: a sample of the row hashes of each batch, or of each merged file."""
 
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import partial
+from itertools import accumulate, pairwise
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fewround.columns.definitions import PANDAS_INDEX_PREFIX
-from fewround.columns.hashing import examine_rows, mix_row_sums, sum_column_hashes
+from fewround.columns.hash_loops import RowSums
+from fewround.columns.hashing import add_column_hashes, examine_rows
 from fewround.columns.logical_types import is_honoured
 from fewround.columns.operations import get_values
+from fewround.columns.rare_rows import view_compactly
 from fewround.errors import RefusalError, suggest_match
 from fewround.model.design.column_types import convert_to_type
 from fewround.model.design.stored_types import ConversionError
@@ -98,34 +100,44 @@ def sample_row_hashes(
     columns, mistyped_names = _convert_columns(batch, settings)
     if mistyped_names and batch.merged_ranges:  # the error has the pass repeated for single files
         raise RefusalError("invalid_value", f"{mistyped_names[0]!r} does not have its type.")
-    hashes, content_hashes = _hash_rows(batch, columns, settings)
-    samples, stop = [], 0
+    stops = list(accumulate(stop - start for _, start, stop in batch.list_ranges()))
+    hashes, content_digests = _sum_columns(batch, columns, settings).compute_sums(stops)
+    samples = []
     is_found = _find_hashes(hashes, np.array(search_hashes, np.uint64)) if search_hashes else None
     search_digest = compute_search_digest(search_hashes)
-    for _, first_row, stop_row in batch.list_ranges():
-        rows = slice(stop, stop := stop + stop_row - first_row)
+    for bounds, content_digest in zip(pairwise([0, *stops]), content_digests.tolist(), strict=True):
+        rows = slice(*bounds)
         found = () if is_found is None else np.unique(hashes[rows][is_found[rows]]).tolist()
         sample = replace(
             _sample_hashes(hashes[rows], maximum_hash),
             found_hashes=tuple(found),
             search_digest=search_digest,
             mistyped_columns=mistyped_names,
-            content_digest=int(content_hashes[rows].sum()) % HASH_LIMIT,
+            content_digest=content_digest % HASH_LIMIT,
         )
         samples.append(sample)
     return samples
 
 
-def _hash_rows(
-    batch: Batch, columns: dict[str, Column], settings: HashSettings
-) -> tuple[Hashes, Hashes]:
-    """Return the hashes of the rows, and those for `HashSample.content_digest`: none with a key."""
-    sum_hashes = partial(sum_column_hashes, row_count=batch.row_count, salt=settings.salt)
-    if settings.key_columns:
-        return mix_row_sums(sum_hashes(columns), settings.salt), np.zeros(0, np.uint64)
+def _sum_columns(batch: Batch, columns: dict[str, Column], settings: HashSettings) -> RowSums:
+    """Return the steps of the row hashes, whose digest is `HashSample.content_digest`."""
+    stored, sums, salt = view_compactly(batch.columns), RowSums(batch.row_count), settings.salt
+    if not settings.key_columns:
+        content, columns = _divide_columns(columns, stored.compact)
+        add_column_hashes(sums, content, stored.rare_rows, salt)
+        sums.add_digest(salt)
+    add_column_hashes(sums, columns, stored.rare_rows, salt)
+    sums.mix_sums(salt)
+    return sums
+
+
+def _divide_columns(
+    columns: dict[str, Column], stored: Mapping[str, Column]
+) -> tuple[dict[str, Column], dict[str, Column]]:
+    """Return the values that `HashSample.content_digest` covers, and the others."""
     content, omitted = {}, {}
     for name, column in columns.items():
-        if batch.columns[name].is_partition:
+        if stored[name].is_partition:
             omitted[name] = column
         elif column.kind == "timestamp":  # midnight stands for a date, not a time of loading
             has_time = get_values(column) % np.int64(_DAY_MICROSECONDS) != 0
@@ -134,18 +146,15 @@ def _hash_rows(
             omitted[name] = dataclasses.replace(column, nulls=~has_time | nulls)
         else:
             content[name] = column
-    sums = sum_hashes(content)
-    if not omitted:
-        return (hashes := mix_row_sums(sums, settings.salt)), hashes
-    hashes = mix_row_sums(sums + sum_hashes(omitted), settings.salt)
-    return hashes, mix_row_sums(sums, settings.salt)
+    return content, omitted
 
 
 def _convert_columns(
     batch: Batch, settings: HashSettings
 ) -> tuple[dict[str, Column], tuple[str, ...]]:
-    """Return the columns to hash, and the names of those that do not have their logical type."""
-    columns = {name: c for name, c in batch.columns.items() if c.kind != "unsupported"}
+    """Return the compact columns to hash, and the names of those without their logical type."""
+    stored = view_compactly(batch.columns).compact
+    columns = {name: c for name, c in stored.items() if c.kind != "unsupported"}
     for name in settings.key_columns:
         if name not in columns:
             problem = "has an unsupported type" if name in batch.columns else "is missing"

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.columns.rare_rows import view_compactly
 from fewround.columns.row_loops import gather_entries
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Batch, Column
@@ -118,7 +119,8 @@ class Packer:
             raise SegmentMismatchError(f"The sparse table has {self._sparse.row_count} rows.")
 
     def add_batch(self, batch: Batch) -> None:
-        self._check_columns(batch.column_names, batch.columns, list(self._plan.roles))
+        compact = view_compactly(batch.columns).compact
+        self._check_columns(batch.column_names, compact, list(self._plan.roles))
         ranges = batch.list_ranges()
         first_source, first_offset = self._add_sources(ranges)
         self._sparse.add_chunk(

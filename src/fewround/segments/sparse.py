@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from fewround.columns.construction import count_column_bytes, create_null_column
 from fewround.columns.operations import expand_entries, get_entries, select_rows
-from fewround.columns.rare_rows import find_rare_rows, list_other_rows
+from fewround.columns.rare_rows import CompactColumns, list_other_rows, view_compactly
 from fewround.columns.row_loops import find_true_indices, view_bits
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.messages import count_rows
@@ -40,13 +40,13 @@ def extract_sparse_rows(
     batch: Batch, roles: Mapping[str, Role], first_source: int, first_offset: int
 ) -> SparseChunk | None:
     """The first row of `batch` is row `first_offset` of `first_source`."""
-    nonzero_rows, is_any = {}, np.zeros(batch.row_count, np.bool_)
-    positions = np.empty(batch.row_count + 1, np.uint32)
+    columns, is_any = view_compactly(batch.columns), np.zeros(batch.row_count, np.bool_)
+    positions, nonzero = np.empty(batch.row_count + 1, np.uint32), dict[str, SparseColumn]()
     for name, role in roles.items():
-        if role in SPARSE_ROLES and (count := _list_nonzero(batch.columns[name], role, positions)):
-            nonzero_rows[name] = rows = positions[:count].copy()
-            is_any[rows] = True
-    if not nonzero_rows:
+        if role in SPARSE_ROLES and (item := _extract_nonzero(columns, name, role, positions)):
+            nonzero[name] = item
+            is_any[item.row_indices] = True
+    if not nonzero:
         return None
     rows = find_true_indices(is_any)
     starts = np.cumsum([0, *(stop - start for _, start, stop in batch.list_ranges())])
@@ -61,11 +61,23 @@ def extract_sparse_rows(
             for name, role in roles.items()
             if role not in SPARSE_ROLES
         },
-        {
-            name: SparseColumn(positions[indices], copy_rows(batch.columns[name], indices))
-            for name, indices in nonzero_rows.items()
-        },
+        {name: SparseColumn(positions[x.row_indices], x.column) for name, x in nonzero.items()},
     )
+
+
+def _extract_nonzero(
+    columns: CompactColumns, name: str, role: Role, buffer: Words
+) -> SparseColumn | None:
+    """Return the rows of a batch's column that the sparse table needs, if there are any."""
+    column, rare_rows = columns.compact[name], columns.rare_rows.get(name)
+    rows = buffer[: _list_nonzero(column, role, buffer)]
+    if rare_rows is not None and len(rows) and rows[-1] == len(rare_rows):  # the common value
+        column, rare_rows = columns[name], None
+        rows = buffer[: _list_nonzero(column, role, buffer)]
+    if not len(rows):
+        return None
+    batch_rows = rows.copy() if rare_rows is None else rare_rows[rows]
+    return SparseColumn(batch_rows, copy_rows(column, rows))
 
 
 def _list_nonzero(column: Column, role: Role, rows: Words) -> int:
@@ -76,10 +88,6 @@ def _list_nonzero(column: Column, role: Role, rows: Words) -> int:
     bits = view_bits(get_entries(column))  # they distinguish -0.0
     zero_codes = [0] if column.dictionary is None else np.flatnonzero(bits == 0).tolist()
     if column.nulls is None and len(zero_codes) == 1:
-        rare = None if column.dictionary is None else find_rare_rows(column.values)
-        if rare and rare.common_index == zero_codes[0]:
-            rows[: len(rare.rows)] = rare.rows
-            return len(rare.rows)
         return list_other_rows(column.values, zero_codes[0], rows)
     is_nonzero = expand_entries(column, bits != 0)
     return list_other_rows(
@@ -199,7 +207,7 @@ class SparseTableWriter:
         for batch in batches:
             if tuple(batch.column_names) != self._segment.column_names:
                 raise SegmentMismatchError(f"Source {source} has other columns than the segment.")
-            types = check_types(types, batch.columns, roles)
+            types = check_types(types, view_compactly(batch.columns).compact, roles)
             chunks.append(extract_sparse_rows(batch, roles, index, offset))
             offset += batch.row_count
         counts = {offset, count_rows([source]), count_rows([self._sources[index]])}

@@ -16,6 +16,7 @@ import scipy.special  # noqa: F401  # the families import it on first use, which
 import structlog
 
 from fewround.blocks.decoding.compilation import compile_metadata_parsers, compile_page_decoders
+from fewround.columns.hash_loops import compile_hash_loops
 from fewround.columns.row_loops import compile_row_loops
 from fewround.expressions.splines import compile_splines
 from fewround.jit import get_cache_directory, read_cache_entry, write_cache_entry
@@ -48,6 +49,7 @@ _STEPS = (
     compile_fused_loops,
     compile_merging,
     compile_packing,
+    compile_hash_loops,
     compile_histograms,
     compile_predictor,
     compile_losses,

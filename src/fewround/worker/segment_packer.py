@@ -12,6 +12,7 @@ import structlog
 
 from fewround.blocks.reading.reader import BlockUnavailableError
 from fewround.columns.memory import POOL
+from fewround.columns.rare_rows import view_compactly
 from fewround.passes.pack_request import PackRequest
 from fewround.passes.row_hashes import HashResult
 from fewround.passes.segment_selection import RemainingRows
@@ -235,7 +236,11 @@ class _GroupWriter:
         hints = self._request.hints
         dense_names = hints.key_names.union(*(item.digested_names for item in self._records))
         names = first.columns.keys() - dense_names - (hints.measure_names - hints.response_names)
-        return {name for name in names if not is_dense(first.columns[name], _SPARSE_SHARE)}
+        return {
+            name
+            for name in names
+            if not is_dense(view_compactly(first.columns), name, _SPARSE_SHARE)
+        }
 
     def _add_batch(self, batch: Batch) -> None:
         try:
@@ -310,13 +315,16 @@ class _GroupWriter:
         return max(similar, key=lambda item: count_rows(item.sources)).plan if similar else None
 
     def _select_columns(self, batch: Batch) -> Batch:
-        columns = {name: item for name, item in batch.columns.items() if is_packable(item)}
         if self._names is None:
             hinted_names = self._request.hints.list_names()
             self._names = choose_columns(batch, hinted_names, self._read_periods(batch))
-        if not (columns := {name: item for name, item in columns.items() if name in self._names}):
+        columns = view_compactly(batch.columns)
+        names = [
+            name for name, x in columns.compact.items() if name in self._names and is_packable(x)
+        ]
+        if not names:
             raise PackingError("The table is wide, and no job has used its columns yet.")
-        return replace(batch, columns=columns)
+        return replace(batch, columns=columns.select_columns(names))
 
     def _read_periods(self, first: Batch) -> list[Batch]:
         """Return the first rows of two successive periods of a series, if the group has any."""

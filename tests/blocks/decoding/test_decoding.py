@@ -304,13 +304,14 @@ def test_decoding_and_hashing_compile_nothing_after_warm_up_and_import_no_pandas
     script = f"""
 import sys
 from numba.core import event
-from fewround.columns import hashing, row_loops
+from fewround.columns import hash_loops, hashing, row_loops
 from fewround.blocks.decoding import compilation
 from fewround.blocks.scanning import scanner as inventory
 from fewround.blocks.reading import reader
 compilation.compile_metadata_parsers()
 compilation.compile_page_decoders()
 row_loops.compile_row_loops()
+hash_loops.compile_hash_loops()
 scanner = inventory.Scanner({str(data.root / "data")!r}, {str(data.root / "state")!r})
 with event.install_recorder("numba:compiler_lock") as recorder:
     for file in scanner.scan_dataset("claims").files:

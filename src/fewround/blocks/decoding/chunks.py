@@ -1,6 +1,5 @@
 """The fast path: column chunks that have common types, codecs and encodings."""
 
-from bisect import bisect_left, bisect_right
 from collections.abc import Callable
 from itertools import accumulate
 from typing import Any
@@ -9,9 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fewround.blocks.checksums import VerifiedFile
-from fewround.columns.construction import select_index_dtype
+from fewround.columns.construction import create_dictionary_column, select_index_dtype
 from fewround.columns.memory import allocate_array
-from fewround.columns.rare_rows import shorten_indices
+from fewround.columns.rare_rows import RareColumn
 from fewround.parquet.bit_packing import PADDING_BYTES, Bytes
 from fewround.parquet.footer import PHYSICAL_TYPES, ChunkLocation
 from fewround.parquet.labels import NO_LABEL_TABLE
@@ -33,13 +32,18 @@ from fewround.parquet.page_headers import (
     VALUE_COUNT,
     VALUES,
     Pages,
+    PageSelection,
+    count_chunk_rows,
     parse_pages,
+    select_pages,
 )
-from fewround.parquet.pages import decode_pages
+from fewround.parquet.pages import decode_pages, decode_rare_pages
 from fewround.protocol.rows import Column
 
 _WINDOW_BYTES = 2**24  # read at once while the page headers are parsed
 _MAXIMUM_SERIES_BYTES = 2**25
+_MINIMUM_RARE_ROW_COUNT = 2**12  # of a range that may become a `RareColumn`
+_RARE_ROW_INTERVAL = 8  # such a range has fewer bytes of indices, and rare rows, by this factor
 
 
 class ChunkDecoder:
@@ -50,66 +54,69 @@ class ChunkDecoder:
     ) -> None:
         _check_location(file, location, value_format)
         self._file, self._codec, self._format = file, location.codec, value_format
-        pages = _read_page_table(
+        self._pages = _read_page_table(
             file.read_range, location.start, location.stop, value_format.is_optional
         )
-        contents = pages[:, CONTENT].tolist()
-        dictionary_count = contents.count(DICTIONARY)
-        self._dictionary_page, self._pages = pages[:dictionary_count], pages[dictionary_count:]
-        self._boundaries = list(accumulate(self._pages[:, VALUE_COUNT].tolist(), initial=0))
-        is_ordered = contents == sorted(contents) and dictionary_count <= 1
-        if not is_ordered or self._boundaries[-1] != row_count:
+        if count_chunk_rows(self._pages) != row_count:
             raise UnsupportedChunkError
 
-    def decode_rows(self, start: int, stop: int) -> Column:
+    def decode_rows(self, start: int, stop: int) -> Column | RareColumn:
         """Decode the pages that overlap rows `start` to `stop` of the row group."""
-        first = bisect_right(self._boundaries, start) - 1
-        end = bisect_left(self._boundaries, stop)
-        first_row = self._boundaries[first]
-        row_count = self._boundaries[end] - first_row
-        contents = self._pages[first:end, CONTENT].tolist()
-        dictionary_page = self._dictionary_page[: 1 if INDICES in contents else 0]
-        entry_count = sum(dictionary_page[:, VALUE_COUNT].tolist())
-        data, pages = self._read_pages(dictionary_page, self._pages[first:end])
-        is_compact = entry_count <= max(256, min(row_count // 4, 2**16))
-        if VALUES not in contents and entry_count and (is_compact or self._format.kind == "string"):
-            decoded = self._decode_indices(data, pages, row_count)
-        else:
-            decoded = decode_values(self._format, data, pages, np.array([len(pages)]), self._codec)
-        return decoded.create_column(self._format, start - first_row, stop - first_row)
+        selection = select_pages(self._pages, start, stop)
+        data, pages, entry_count = (
+            self._read_pages(selection),
+            selection.pages,
+            selection.entry_count,
+        )
+        is_compact = entry_count <= max(256, min(selection.row_count // 4, 2**16))
+        start, stop = start - selection.first_row, stop - selection.first_row
+        if (
+            not selection.has_values
+            and entry_count
+            and (is_compact or self._format.kind == "string")
+        ):
+            return self._decode_indices(data, selection, start, stop)
+        decoded = decode_values(self._format, data, pages, np.array([len(pages)]), self._codec)
+        return decoded.create_column(self._format, start, stop)
 
-    def _decode_indices(self, data: Bytes, pages: Pages, row_count: int) -> DecodedPages:
+    def _decode_indices(
+        self, data: Bytes, selection: PageSelection, start: int, stop: int
+    ) -> Column | RareColumn:
         """Decode a dictionary page and pages of indices, which stay indices."""
+        pages, row_count, entry_count = selection.pages, selection.row_count, selection.entry_count
         data, context = prepare_pages(data, pages, self._codec)
-        entry_count = int(pages[0, VALUE_COUNT])
-        index_dtype = select_index_dtype(entry_count)
-        index_bytes = allocate_array(row_count * index_dtype.itemsize + PADDING_BYTES, "u1")
-        levels = allocate_array((row_count + PADDING_BYTES) * self._format.is_optional, "u1")
-        entries = allocate_array(int(pages[0, DECODED_SIZE]), "u1")
-        scratch = allocate_array(max(pages[:, DECODED_SIZE].tolist()), "u1")
-        outputs = (entries, index_bytes, index_dtype.itemsize, scratch[:0], 0, levels)
-        index_count, _ = decode_pages(data, pages, context, scratch, *outputs, *NO_LABEL_TABLE)
+        index_dtype, is_optional = select_index_dtype(entry_count), self._format.is_optional
+        entries = allocate_array(pages.item(0, DECODED_SIZE), np.uint8)
+        scratch = allocate_array(selection.largest_size, np.uint8)
+        inputs = data, pages, context, scratch, entries
+        rare_limit = row_count // _RARE_ROW_INTERVAL
+        if stop - start >= _MINIMUM_RARE_ROW_COUNT and selection.total_size < rare_limit:
+            table = np.empty((2, rare_limit), np.uint32)
+            if (count := decode_rare_pages(*inputs, is_optional, start, stop, table)) >= 0:
+                indices = table[1, : count + 1].astype(index_dtype)
+                dictionary = self._parse_dictionary(entries, entry_count)
+                compact = create_dictionary_column(self._format.kind, indices, dictionary, None)
+                self._format.check_range(compact)
+                return RareColumn(compact, table[0, :count].copy(), stop - start)
+        index_bytes = allocate_array(row_count * index_dtype.itemsize + PADDING_BYTES, np.uint8)
+        levels = allocate_array((row_count + PADDING_BYTES) * is_optional, np.uint8)
+        outputs = (index_bytes, index_dtype.itemsize, scratch[:0], 0, levels)
+        index_count, _ = decode_pages(*inputs, *outputs, *NO_LABEL_TABLE)
         indices = index_bytes.view(index_dtype)[:index_count]
-        if index_count < 0 or (index_count and int(shorten_indices(indices).max()) >= entry_count):
+        if index_count < 0 or (index_count and int(indices.max()) >= entry_count):
             raise UnsupportedChunkError
         dictionary = self._parse_dictionary(entries, entry_count)
-        return DecodedPages(indices, dictionary, levels, row_count)
+        decoded = DecodedPages(indices, dictionary, levels, row_count)
+        return decoded.create_column(self._format, start, stop)
 
-    def _read_pages(self, dictionary_page: Pages, data_pages: Pages) -> tuple[Bytes, Pages]:
-        """Return the stored bytes of the pages, and one table whose offsets refer to them."""
-        pages = np.concatenate((dictionary_page, data_pages))
-        offsets, sizes = pages[:, OFFSET], pages[:, STORED_SIZE]
-        start, stop = int(offsets[0]), int(offsets[-1] + sizes[-1])
-        data_start = int(data_pages[0, OFFSET])
+    def _read_pages(self, selection: PageSelection) -> Bytes:
+        """Return the stored bytes, to which the offsets of `selection.pages` then refer."""
+        start, data_start, read_range = selection.start, selection.data_start, self._file.read_range
         if data_start - start <= _WINDOW_BYTES:
-            data = self._file.read_range(start, stop)
-            offsets -= start
-        else:
-            stored_dictionary = self._file.read_range(start, start + int(sizes[0]))
-            data = np.concatenate((stored_dictionary, self._file.read_range(data_start, stop)))
-            offsets -= data_start - len(stored_dictionary)
-            offsets[0] = 0
-        return data, pages
+            return read_range(start, selection.stop)
+        dictionary = read_range(start, start + selection.pages.item(0, STORED_SIZE))
+        selection.pages[1:, OFFSET] -= data_start - start - len(dictionary)
+        return np.concatenate((dictionary, read_range(data_start, selection.stop)))
 
     def _parse_dictionary(self, entries: Bytes, entry_count: int) -> NDArray[Any]:
         if self._format.kind == "string":
@@ -183,10 +190,9 @@ def _read_page_table(
     while position < stop:
         if len(window) < min(stop - position, _WINDOW_BYTES // 16):
             window = read_range(position, min(stop, position + _WINDOW_BYTES))
-        pages, byte_count = parse_pages(window, is_optional)
+        pages, byte_count = parse_pages(window, is_optional, position)
         if not len(pages) or position + byte_count > stop:
             raise UnsupportedChunkError
-        pages[:, OFFSET] += position
         tables.append(pages)
         position, window = position + byte_count, window[byte_count:]
     return tables[0] if len(tables) == 1 else np.concatenate(tables)

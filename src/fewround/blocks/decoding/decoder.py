@@ -27,6 +27,7 @@ from fewround.blocks.records import (
 from fewround.columns.construction import convert_column, create_unsupported_column
 from fewround.columns.hashing import create_digest_column, has_byte_strings
 from fewround.columns.logical_types import CHAR, get_stored_type
+from fewround.columns.rare_rows import RareColumn
 from fewround.parquet.footer import ChunkLocation, list_row_groups, locate_chunks
 from fewround.parquet.page_formats import UnsupportedChunkError, ValueFormat, find_value_format
 from fewround.protocol.rows import Column
@@ -44,6 +45,7 @@ class FileSchema:
         self.metadata = read_footer(file)
         reader = open_arrow_reader(file, self.metadata)
         self._arrow_schema = restore_writer_types(reader.schema_arrow, self.metadata)
+        self._parquet_schema = get_parquet_schema(self.metadata)
         self.julian_zones = list_julian_columns(self.metadata)
         self.column_indices = {
             path[0]: index
@@ -68,7 +70,7 @@ class FileSchema:
             return None
         if self.stored_types.get(name, CHAR) != CHAR:
             return None
-        column = get_parquet_schema(self.metadata).column(self.column_indices[name])
+        column = self._parquet_schema.column(self.column_indices[name])
         return find_value_format(column, self.get_field(name).type)
 
 
@@ -90,7 +92,7 @@ class FileDecoder:
         self._footer_cache: FooterCache = {}
         self._dense_names: set[str] = set()  # the columns that Arrow cannot read as a dictionary
 
-    def decode_column(self, name: str, start: int, stop: int) -> Column:
+    def decode_column(self, name: str, start: int, stop: int) -> Column | RareColumn:
         """Raises `ValueError`, `OSError` or `pyarrow.ArrowException` if the content is invalid."""
         if name not in self._schema.column_indices:
             return create_unsupported_column(stop - start)  # nested, or one of two with this name
@@ -104,12 +106,14 @@ class FileDecoder:
                     column = self._decode_chunk(name, value_format, first, *rows)
                 else:
                     column = self._read_series(name, value_format, first, last).decode_rows(*rows)
+                if isinstance(column, RareColumn):
+                    return column._replace(compact=self._schema.mark_column(name, column.compact))
                 return self._schema.mark_column(name, column)
         return self._decode_with_arrow(name, first, start, stop)
 
     def _decode_chunk(
         self, name: str, value_format: ValueFormat, group_index: int, start: int, stop: int
-    ) -> Column:
+    ) -> Column | RareColumn:
         chunk_index, chunk = self._chunks.get(name, (-1, None))
         self._chunks[name] = (group_index, None)  # remains if the chunk is unsupported
         if chunk_index != group_index:

@@ -17,6 +17,7 @@ from fewround.blocks.decoding.decoder import FileDecoder
 from fewround.blocks.partitions import Partitions
 from fewround.blocks.records import BlockFile, FileView, open_arrow_reader, read_footer
 from fewround.columns.operations import select_rows
+from fewround.columns.rare_rows import RareColumn, expand_column
 from fewround.protocol.rows import Column
 from fewround.protocol.schema import ColumnDefinition, decode_schema, encode_schema
 from fewround.protocol.sources import TableColumn, TableSchema
@@ -119,7 +120,7 @@ class ViewDecoder:
         self._bits = np.frombuffer(bits, np.uint8)
         self._kept: tuple[int, NDArray[np.intp]] | None = None  # of the last segment, by index
 
-    def decode_column(self, name: str, start: int, stop: int) -> Column:
+    def decode_column(self, name: str, start: int, stop: int) -> Column | RareColumn:
         """Return the block's rows `start` to `stop`, which lie in one segment."""
         name, first_row = self._stored_names.get(name, name), self._boundaries[0]
         if not self._view.kept_rows:
@@ -130,7 +131,7 @@ class ViewDecoder:
         stored_start, stored_stop = int(rows[0]), int(rows[-1]) + 1
         column = self._decoder.decode_column(name, stored_start, stored_stop)
         is_contiguous = stored_stop - stored_start == len(rows)
-        return column if is_contiguous else select_rows(column, rows - stored_start)
+        return column if is_contiguous else select_rows(expand_column(column), rows - stored_start)
 
     def _list_kept_rows(self, index: int) -> NDArray[np.intp]:
         """Return the positions in the file of the rows of segment `index`."""

@@ -1,7 +1,7 @@
 """Batches of any row range of a block, from the column cache or from its files."""
 
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -24,6 +24,13 @@ from fewround.blocks.scanning.scan_records import describe_content_error
 from fewround.columns.construction import count_column_bytes, slice_column
 from fewround.columns.hashing import is_model_input
 from fewround.columns.logical_types import PIECE_TIMESTAMP
+from fewround.columns.rare_rows import (
+    CompactColumns,
+    RareColumn,
+    collect_columns,
+    expand_column,
+    view_compactly,
+)
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Batch, Column
 from fewround.protocol.schema import ColumnTypes, decode_schema
@@ -138,37 +145,39 @@ class BlockReader:
         """Return a cached column. The caller has checked the rows' files."""
         return self._get_cached_reader().cache.get_column(get_cache_key(rows, name))
 
-    def add_decoded_column(self, rows: RowsKey, name: str, column: Column) -> None:
-        if self._hashed_types is None and _is_cacheable(column):  # a commit's reader has no cache
-            self.cache.put_column(get_cache_key(rows, name), column)
+    def add_decoded_column(self, rows: RowsKey, name: str, column: Column | RareColumn) -> None:
+        is_plain = self._hashed_types is None  # a commit's reader has no cache
+        if is_plain and _is_cacheable(expanded := expand_column(column)):
+            self.cache.put_column(get_cache_key(rows, name), expanded)
 
-    def record_columns(self, dataset: str, rows: RowsKey, columns: dict[str, Column]) -> None:
+    def record_columns(self, dataset: str, rows: RowsKey, columns: Mapping[str, Column]) -> None:
         """Note that a task has used `columns`."""
-        columns = {name: column for name, column in columns.items() if _is_cacheable(column)}
+        view = view_compactly(columns)
+        names = [name for name, column in view.compact.items() if _is_cacheable(column)]
         if self._parent is None:
-            self.record_used_names(dataset, columns)
+            self.record_used_names(dataset, names)
         elif self._hashed_types is not None:
-            names = columns.keys() if self._offered_names is None else self._offered_names
-            offered = {name: column for name, column in columns.items() if name in names}
-            self._parent._keep_columns(dataset, rows, offered)
+            offered = (x for x in names if self._offered_names is None or x in self._offered_names)
+            self._parent._keep_columns(dataset, rows, view.select_columns(offered))
 
     def _get_cached_reader(self) -> "BlockReader":
         return self._parent if self._parent and self._hashed_types is None else self
 
-    def _keep_columns(self, dataset: str, rows: RowsKey, columns: dict[str, Column]) -> None:
+    def _keep_columns(self, dataset: str, rows: RowsKey, columns: CompactColumns) -> None:
         """Put the `columns` that a commit has decoded into the cache's free space."""
-        used_names = self._used_names.get(dataset)
-        kept = {
-            name: column
-            for name, column in columns.items()
-            if len(column.values) >= MINIMUM_SEGMENT_ROWS  # smaller files are cached merged
-            and not column.is_digest
-            and (name in used_names if used_names else is_model_input(column))
-        }
-        row_bytes = sum(count_column_bytes(item) / len(item.values) for item in kept.values())
+        used_names, row_bytes, kept_names = self._used_names.get(dataset), 0.0, []
+        for name, column in columns.compact.items():
+            is_rare = name in columns.rare_rows
+            row_count = columns.row_count if is_rare else len(column.values)
+            if row_count < MINIMUM_SEGMENT_ROWS or column.is_digest:
+                continue  # smaller files are cached merged
+            if name in used_names if used_names else is_rare or is_model_input(column):
+                kept_names.append(name)
+                row_bytes += count_column_bytes(column) / row_count
+                row_bytes += is_rare * column.values.itemsize
         if used_names or row_bytes <= MAXIMUM_KEPT_ROW_BYTES:
-            for name, column in kept.items():
-                self.cache.offer_column(get_cache_key(rows, name), column)
+            for name in kept_names:
+                self.cache.offer_column(get_cache_key(rows, name), columns[name])
 
     def has_unchanged_rows(self, dataset: str, block_id: str, start: int, stop: int) -> bool:
         """Return whether one file has these rows of a block, and is as it was scanned."""
@@ -298,6 +307,7 @@ class _FilePass(ExitStack):
             self._digested_names = self._stored_names - self._partitions.keys() - converted_names
             self._digested_names -= reader.exact_names
         self._names = [name for name in self._all_names if name in requested_names]
+        self._is_commit = hashed_types is not None
         self._decoder: ViewDecoder | None = None
 
     def read_batch(self, start: int, stop: int) -> Batch:
@@ -309,33 +319,42 @@ class _FilePass(ExitStack):
         segment = (self._file.block_id, segment_start, segment_stop)
         is_small_part = 2 * (stop - start) <= segment_stop - segment_start
         rows = (self._file.block_id, start, stop) if is_small_part else segment
-        columns, used_columns = {}, {}
+        # Only a commit's reader, which has no cache, keeps the compact form.
+        is_compact = self._is_commit and rows[1:] == (start, stop)
+        columns: dict[str, Column | RareColumn] = {}
+        used_columns: dict[str, Column | RareColumn] = {}
         for name in self._names:
             if name not in self._stored_names:
                 columns[name] = create_partition_column(self._partitions[name], stop - start)
+            elif is_compact:
+                columns[name] = used_columns[name] = self._decode_column(rows, name)
             elif is_small_part and (column := self._reader.cache.get_column((*segment, name))):
                 columns[name] = slice_column(column, start - segment_start, stop - segment_start)
             else:
-                column = self._reader.find_column(rows, name)
-                column = used_columns[name] = column or self._decode_column(rows, name)
+                if (column := self._reader.find_column(rows, name)) is None:
+                    column = expand_column(self._decode_column(rows, name))
+                used_columns[name] = column
                 columns[name] = slice_column(column, start - rows[1], stop - rows[1])
-        self._reader.record_columns(self._dataset, rows, used_columns)
+        used = collect_columns(used_columns, rows[2] - rows[1])
+        self._reader.record_columns(self._dataset, rows, used)
+        collected = collect_columns(columns, stop - start)
         return Batch(
             self._file.block_id,
             start,
             stop - start,
-            columns,
+            collected if is_compact else collected.compact,
             self._all_names,
             file_schema=self._file.schema,
         )
 
-    def _decode_column(self, rows: RowRange, name: str) -> Column:
+    def _decode_column(self, rows: RowRange, name: str) -> Column | RareColumn:
         file = self._file
         if self._decoder is None:
             content = self.enter_context(open_content(self._data_directory, self._dataset, file))
             self._decoder = ViewDecoder(content, file, self._digested_names)
         column = self._decoder.decode_column(name, rows[1], rows[2])
         if name in self._partitions:
-            check_stored_partition(name, self._partitions[name], column)
+            check_stored_partition(name, self._partitions[name], expand_column(column))
+        column = column if self._is_commit else expand_column(column)
         self._reader.add_decoded_column(rows, name, column)
         return column

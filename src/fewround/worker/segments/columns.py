@@ -10,7 +10,8 @@ from fewround.blocks.records import MAXIMUM_KEPT_ROW_BYTES
 from fewround.columns.construction import slice_column
 from fewround.columns.hashing import is_model_input
 from fewround.columns.logical_types import PIECE_TIMESTAMP
-from fewround.columns.operations import get_values
+from fewround.columns.operations import get_entries, get_values
+from fewround.columns.rare_rows import CompactColumns
 from fewround.protocol.rows import Batch, Column
 from fewround.segments.roles import is_flag
 
@@ -97,9 +98,12 @@ def _list_values(column: Column) -> NDArray[Any]:
     return values if column.nulls is None else np.where(column.nulls, 0, values)
 
 
-def is_dense(column: Column, share: float) -> bool:
+def is_dense(columns: CompactColumns, name: str, share: float) -> bool:
     """Return whether more than `share` of the first rows are neither zero nor null."""
-    return _compute_nonzero_share(column) > share
+    column = columns.compact[name]
+    if (rows := columns.rare_rows.get(name)) is None:
+        return _compute_nonzero_share(column) > share
+    return len(rows) > share * columns.row_count or get_entries(column)[column.values[-1]] != 0
 
 
 def _compute_nonzero_share(column: Column) -> float:
