@@ -24,6 +24,7 @@ class PackRequest(_LocalRequest, frozen=True):
     is_replica: bool = False  # True writes the segments to free disk space, and loads none
     is_concurrent: bool = False  # True shares the core with jobs, instead of waiting for them
     adds_rows: bool = True  # False only replaces the claims of sources that a segment has
+    purged_id: str = ""  # only copies this segment's claims, without its `replaced_sources`
 
     def create_result(self) -> HashResult:
         return HashResult()

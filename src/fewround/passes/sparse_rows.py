@@ -29,6 +29,7 @@ from fewround.segments.reader import find_sparse_rows
 from fewround.segments.sampling import gather_sparse_column
 
 _BATCH_ROW_COUNT = 2**20
+_MAXIMUM_JOINED_ROW_COUNT = 2**15  # of a chunk; a copy of more costs more than another batch
 
 
 def list_role_names(segment: Segment, names: Iterable[str], *roles: str) -> list[str]:
@@ -124,9 +125,10 @@ def _group_rows(selection: SegmentSelection, names: Sequence[str]) -> list[list[
     chunks, groups, row_count = selection.segment.sparse_chunks, [], _BATCH_ROW_COUNT
     for index, chunk in enumerate(chunks):
         if len(rows := find_sparse_rows(chunk, selection.is_selected, names)):
-            if (row_count := row_count + len(rows)) > _BATCH_ROW_COUNT:
+            size = len(rows) if len(rows) <= _MAXIMUM_JOINED_ROW_COUNT else _BATCH_ROW_COUNT
+            if (row_count := row_count + size) > _BATCH_ROW_COUNT:
                 groups.append([rows[:0]] * len(chunks))
-                row_count = len(rows)
+                row_count = size
             groups[-1][index] = rows
     return groups
 

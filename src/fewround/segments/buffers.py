@@ -3,7 +3,8 @@
 A buffer has arrays at multiples of 64 bytes, a MessagePack footer, the footer's length, and its
 checksum. The footer has the offset and the checksum of each array, so its own checksum identifies
 the whole content. A buffer's *items*, the parts or the sparse chunks, can be read one at a time,
-and so can their arrays. An array of text is stored as MessagePack.
+and so can their arrays. A sparse buffer may have only the claims of restated sources, and refer to
+the *former* sparse buffer for the others. An array of text is stored as MessagePack.
 """
 
 import sys
@@ -20,6 +21,7 @@ from numpy.typing import NDArray
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import Column
 from fewround.segments.format import ColumnPlan, Entries, Part, Segment, SparseChunk
+from fewround.segments.shared_chunks import ChunkSlice, SharedChunks
 
 CHECKSUM_BYTES = 16
 _ALIGNMENT = 64
@@ -75,6 +77,7 @@ class _SparseFooter(Struct):
     fill_columns: dict[str, Column]
     type_columns: dict[str, Column]
     items: tuple[StoredItem, ...]
+    shared_slices: tuple[ChunkSlice, ...]  # of the former buffer
 
 
 class BufferWriter:
@@ -173,11 +176,17 @@ class BufferReader:
 
 
 def create_segment(
-    main: BufferReader, sparse: BufferReader, parts: Sequence[Part], chunks: Sequence[SparseChunk]
+    main: BufferReader,
+    sparse: BufferReader,
+    parts: Sequence[Part],
+    chunks: Sequence[SparseChunk],
+    former_chunks: Sequence[SparseChunk] = (),
 ) -> Segment:
-    """`parts` and `chunks` are the items of `main` and of `sparse`."""
+    """`parts`, `chunks` and `former_chunks` are the items of each buffer."""
     fields = msgspec.structs.asdict(main.footer) | msgspec.structs.asdict(sparse.footer)
     del fields["items"]
+    if slices := fields.pop("shared_slices"):
+        chunks = SharedChunks(former_chunks, slices, chunks)
     return Segment(**fields, parts=parts, sparse_chunks=chunks)
 
 

@@ -146,13 +146,13 @@ class SparseChunk:
 
     source_indices: NDArray[np.uint32]
     row_offsets: NDArray[np.uint32]  # from the start of the source
-    columns: dict[str, Column]  # every key column and entry column
-    sparse_columns: dict[str, SparseColumn]  # those with a row in this chunk
+    columns: Mapping[str, Column]  # every key column and entry column
+    sparse_columns: Mapping[str, SparseColumn]  # those with a row in this chunk
 
 
 @dataclass(frozen=True, eq=False)
 class Segment:
-    """Its read-only arrays are from two buffers; see `segments.buffers`.
+    """Its read-only arrays are from two or three buffers; see `segments.buffers`.
 
     Each access to a part or a sparse chunk may read it from a file, so keep only one at a time.
     """

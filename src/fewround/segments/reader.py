@@ -76,9 +76,8 @@ def find_sparse_rows(
     chunk: SparseChunk, is_selected: NDArray[np.bool_], nonzero_names: Sequence[str]
 ) -> Indices:
     """Return the ascending indices of the rows that `iterate_sparse_batches` yields."""
-    lists = [
-        item.row_indices for name, item in chunk.sparse_columns.items() if name in nonzero_names
-    ]
+    items = filter(None, map(chunk.sparse_columns.get, dict.fromkeys(nonzero_names)))
+    lists = [item.row_indices for item in items]
     if len(lists) == 1:
         rows = lists[0]
     else:

@@ -112,8 +112,8 @@ def sample_rows(
 
 def count_sparse_rows(segment: Segment, names: Sequence[str]) -> int:
     """Return the most rows in which one of the sparse columns of `names` has no default value."""
-    items = (item for chunk in segment.sparse_chunks for item in chunk.sparse_columns.items())
-    return sum(len(column.row_indices) for name, column in items if name in names)
+    items = (x.sparse_columns.get(name) for x in segment.sparse_chunks for name in set(names))
+    return sum(len(item.row_indices) for item in items if item)
 
 
 def sample_sparse_rows(

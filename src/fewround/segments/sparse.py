@@ -32,8 +32,10 @@ from fewround.segments.format import (
     SparseColumn,
 )
 from fewround.segments.records import Words
+from fewround.segments.shared_chunks import ChunkSlice, SharedChunks, list_slices
 
 _CHUNK_ROW_COUNT, _CHUNK_BYTES = 2**20, 2**26  # a chunk ends once it has either
+_MAXIMUM_SLICE_COUNT = 32  # of a former table that a new one shares; each is a batch of a pass
 
 
 def extract_sparse_rows(
@@ -95,15 +97,21 @@ def _list_nonzero(column: Column, role: Role, rows: Words) -> int:
     )
 
 
-def _select_sources(chunk: SparseChunk, source_indices: NDArray[np.int64]) -> SparseChunk:
-    """Return the rows of each source with its new index, unless that is negative."""
+def _select_sources(
+    chunk: SparseChunk, source_indices: NDArray[np.int64], is_shared: bool
+) -> SparseChunk:
+    """Return the rows of each source with its new index, unless that is negative.
+
+    A chunk that `is_shared` with a former table may have values of that table's other rows.
+    """
     sources = source_indices[chunk.source_indices]
     is_kept = sources >= 0
     rows, positions = find_true_indices(is_kept), np.cumsum(is_kept, dtype=np.uint32) - 1
+    keeps_all, has_other_values = len(rows) == len(sources), is_shared or source_indices.min() < 0
 
     def select(column: Column, indices: NDArray[np.integer[Any]]) -> Column:
-        selected = select_rows(column, indices)
-        return selected if source_indices.min() >= 0 else drop_unused_values(selected)
+        selected = column if keeps_all else select_rows(column, indices)
+        return drop_unused_values(selected) if has_other_values else selected
 
     return SparseChunk(
         sources[rows].astype(np.uint32),
@@ -143,10 +151,16 @@ class SparseBuilder:
 
     def add_segment(self, segment: Segment, source_indices: NDArray[np.int64]) -> None:
         """Copy the rows of each source of `segment` to its new index, unless that is negative."""
+        is_shared = isinstance(segment.sparse_chunks, SharedChunks)
         for chunk in segment.sparse_chunks:
-            self.add_chunk(_select_sources(chunk, source_indices))
+            self.add_chunk(_select_sources(chunk, source_indices, is_shared))
 
-    def finish(self, sources: Sequence[RowRange], type_columns: Mapping[str, Column]) -> None:
+    def finish(
+        self,
+        sources: Sequence[RowRange],
+        type_columns: Mapping[str, Column],
+        shared_slices: Sequence[ChunkSlice] = (),
+    ) -> None:
         self._write_chunk()
         fill_columns = {}
         for name, role in self._roles.items():
@@ -161,6 +175,7 @@ class SparseBuilder:
             sources=sources,
             fill_columns=fill_columns,
             type_columns=type_columns,
+            shared_slices=shared_slices,
         )
 
     def _write_chunk(self) -> None:
@@ -197,6 +212,7 @@ class SparseTableWriter:
         self._kept_indices = np.arange(len(segment.sources))
         self._builder = SparseBuilder(file, segment.roles)
         self._types = segment.type_columns
+        self._shared_slices: list[ChunkSlice] = []
 
     def replace_source(self, index: int, source: RowRange, batches: Iterable[Batch]) -> None:
         """`batches` has the rows of `source`, which equal the old ones but for the sparse columns.
@@ -217,6 +233,20 @@ class SparseTableWriter:
         for chunk in chunks:
             self._builder.add_chunk(chunk)
 
+    def share_kept_rows(self) -> bool:
+        """Have the new buffer refer to the former one, and return True, if that saves much.
+
+        The former buffer also has the replaced rows, so a later copy must remove those.
+        """
+        chunks = self._segment.sparse_chunks
+        if isinstance(chunks, SharedChunks):
+            return False
+        slices = list_slices(chunks, self._kept_indices >= 0)
+        is_large = sum(item.stop - item.start for item in slices) >= self._builder.row_count
+        self._shared_slices = slices if is_large and len(slices) <= _MAXIMUM_SLICE_COUNT else []
+        return bool(self._shared_slices)
+
     def finish(self) -> None:
-        self._builder.add_segment(self._segment, self._kept_indices)
-        self._builder.finish(self._sources, self._types)
+        if not self._shared_slices:
+            self._builder.add_segment(self._segment, self._kept_indices)
+        self._builder.finish(self._sources, self._types, self._shared_slices)

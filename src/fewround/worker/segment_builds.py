@@ -163,6 +163,9 @@ class DatasetSegments:
         await self.pack_missing_rows(ranges, create_request())
         if may_join and self.usage.is_settled:
             await self.compact_rows(ranges, create_request())
+        for record in self.list_records() if may_join else ():
+            if self._omit_failed_ranges(record.replaced_sources, "purge"):
+                await self._purge_segment(record, is_concurrent)
         if self.usage.costly_names:
             await self.pack_missing_rows(ranges, create_request(has_costly_columns=True))
         await self._remove_unneeded_segments()
@@ -195,9 +198,12 @@ class DatasetSegments:
         """Replace `record` by a segment without the rows of removed files."""
         await self._refresh_catalog()
         held = self.list_held_ranges(record.sources)
-        if record.id in {item.id for item in self.list_records()} and held != record.sources:
-            is_replica = self.usage.list_assigned_ids().isdisjoint(rows[0] for rows in held)
-            request = self.create_request(is_replica=is_replica, is_concurrent=True)
+        current = next((item for item in self.list_records() if item.id == record.id), None)
+        if current and held == record.sources and record.replaced_sources:
+            await self._purge_segment(current, is_concurrent=True)
+            await self.remove_segments([record.id])  # even if the copy has failed
+        elif current and held != record.sources:
+            request = self.create_request(is_replica=self._is_replica(held), is_concurrent=True)
             _, missing = self._catalog.choose_segments(held, lambda item: item.id > record.id)
             if missing and not self._is_costly(record):
                 await self._pack_rows(missing, request)
@@ -207,6 +213,22 @@ class DatasetSegments:
         if segment_ids:
             await self._queue.engine.remove_segments(segment_ids)
             await self._refresh_catalog()
+
+    async def _purge_segment(self, record: SegmentRecord, is_concurrent: bool) -> None:
+        """Copy the claims of `record` without those of its `replaced_sources`, on its core."""
+        is_replica = self._is_replica(record.sources) and not record.is_in_memory
+        request = PackRequest(
+            record.hints, frozenset(record.roles), None, is_replica, is_concurrent
+        )
+        task = self._create_task(replace(request, purged_id=record.id))
+        groups: list[list[Ranges]] = [[] for _ in range(self._catalog.core_count)]
+        groups[record.core_index or 0].append(record.sources)
+        await self._queue.run_task(Division(groups).apply_to_task(task))
+        self._record_failure(record.replaced_sources, "purge")
+        await self._refresh_catalog()
+
+    def _is_replica(self, ranges: Ranges) -> bool:
+        return self.usage.list_assigned_ids().isdisjoint(rows[0] for rows in ranges)
 
     async def _pack_rows(
         self, ranges: Ranges, request: PackRequest, template: Task | None = None

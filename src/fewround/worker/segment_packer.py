@@ -99,6 +99,10 @@ class SegmentPacker:
                 raise _TaskError from error
 
         scratch, self._scratch = self._scratch or Scratch(), None
+        if request.purged_id:
+            with ExitStack() as stack:
+                _GroupWriter(self, request, rows, (), stack, scratch).purge_segment()
+            return result
         try:
             for group in group_ranges(rows.ranges, find_files, request.is_replica):
                 with ExitStack() as stack:
@@ -179,6 +183,17 @@ class _GroupWriter:
                         self._remaining_count -= count_rows(choice.ranges)
                         remaining.remove_ranges(choice.ranges)
         return remaining.list_ranges()
+
+    def purge_segment(self) -> None:
+        rows, cache, request = self._rows, self._packer.cache, self._request
+        with self._handle_failure():
+            rewriter = SparseRewriter(
+                cache, (), rows.dataset, request, rows.guard_disk, self._stack
+            )
+            with rows.guard_disk():
+                records = [item for item in cache.list_records() if item.id == request.purged_id]
+            for record in records:
+                rewriter.purge_segment(record)
 
     def add_batches(self, batches: Iterator[Batch]) -> None:
         """Add `batches` and publish the segments. A failure leaves the later `batches` unread."""

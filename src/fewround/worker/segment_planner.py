@@ -251,7 +251,8 @@ class SegmentPlanner:
             segments.usage.retain_blocks(block_ids)
         for record in self.catalog.records:
             held_count = sum(rows[0] in block_ids for rows in record.sources)
-            if record.id not in segment_ids or held_count == len(record.sources):
+            is_held = all(x[0] in block_ids for x in (*record.sources, *record.replaced_sources))
+            if record.id not in segment_ids or is_held:
                 continue
             if not held_count:
                 await self.get_dataset(record.dataset).remove_segments([record.id])

@@ -43,7 +43,7 @@ REPLICA_AGE_SECONDS = 3600.0
 _ABANDONED_SECONDS = 3 * 86400.0
 CACHED_BYTES_PER_ROW = 32  # of a typical model's columns
 _RECORD_NAME = "record"
-_BUFFER_NAMES = "main", "sparse"
+_BUFFER_NAMES = "main", "sparse", "former-sparse"
 _RESIDENT_SHARE = 7 / 8  # of the cache, so that the columns of a night's rows still fit
 _PLAN_SHARE = 3 / 4  # of what segments and reservations leave, for the same reason
 _BUILD_ALLOWANCE_BYTES = 2**29  # beside the cache, for all reservations of a core
@@ -125,7 +125,7 @@ class SegmentCache(MemoryAccount):
             return opened
         known = {file.record: file for file in self._list_files()}  # may share the main buffer
         files: list[BufferFile] = []
-        for name, buffer in zip(_BUFFER_NAMES, record.buffers, strict=True):
+        for name, buffer in zip(_BUFFER_NAMES, record.buffers, strict=False):
             try:
                 if (file := known.get(buffer)) is None:
                     with guard():
@@ -215,7 +215,7 @@ class SegmentCache(MemoryAccount):
                 directory = self.store.create_unfinished_segment()
                 stack.callback(shutil.rmtree, directory, ignore_errors=True)
                 reserve = partial(self.store.reserve_space, unused_seconds=unused_seconds)
-                main_path, sparse_path = (directory / name for name in _BUFFER_NAMES)
+                main_path, sparse_path = (directory / name for name in _BUFFER_NAMES[:2])
                 if base:
                     main_path.hardlink_to(
                         self.store.get_segment_path(base.record.id) / main_path.name
@@ -243,13 +243,16 @@ class SegmentCache(MemoryAccount):
         dataset: str,
         request: PackRequest,
         get_digests: Callable[[SegmentRecord], Iterable[SourceDigest | None]],
+        former: OpenSegment | None = None,
     ) -> SegmentRecord:
-        """Publish a segment whose outputs are complete."""
+        """Publish a segment whose outputs are complete. It shares the claims of any `former`."""
         main = new.main_file
         if isinstance(main, BufferOutput):
             main = BufferFile(*main.finish_buffer(), True, self._remove_damaged_segments)
         sparse = BufferFile(*new.sparse_file.finish_buffer(), False, self._remove_damaged_segments)
-        files, segment = (main, sparse), _create_segment(main, sparse)
+        files = (main, sparse, former.files[1]) if former else (main, sparse)
+        segment = _create_segment(*files)
+        replaced = set(former.record.sources).difference(segment.sources) if former else ()
         record = SegmentRecord(
             f"{time.time_ns():020d}-{secrets.token_hex(8)}",
             dataset,
@@ -258,12 +261,16 @@ class SegmentCache(MemoryAccount):
             segment.plan,
             request.hints,
             segment.merged_row_count,
-            (files[0].record, files[1].record),
+            tuple(file.record for file in files),
             (),
             is_in_memory=new.directory is None,
+            replaced_sources=tuple(sorted(replaced)),
         )
         record = replace(record, digests=tuple(get_digests(record)))
         if new.directory:
+            if former:
+                path = self.store.get_segment_path(former.record.id) / _BUFFER_NAMES[1]
+                (new.directory / _BUFFER_NAMES[2]).hardlink_to(path)
             save_cached_value(
                 new.directory / _RECORD_NAME, _get_record_key(record.id), record, is_synced=False
             )
@@ -342,8 +349,8 @@ class SegmentCache(MemoryAccount):
         return {file for item in list(self._open.values()) for file in item.files}
 
 
-def _create_segment(main: BufferFile, sparse: BufferFile) -> Segment:
-    return create_segment(main.reader, sparse.reader, main, sparse)
+def _create_segment(main: BufferFile, sparse: BufferFile, *former: BufferFile) -> Segment:
+    return create_segment(main.reader, sparse.reader, main, sparse, *former)
 
 
 def _get_record_key(segment_id: str) -> str:

@@ -23,6 +23,8 @@ from fewround.worker.segments.task_memory import DiskGuard
 
 ColumnDigests = dict[str, bytes]  # of one batch, by name
 
+_MINIMUM_SHARED_BYTES = 2**21  # a smaller sparse buffer is copied about as fast as it is shared
+
 
 def digest_columns(batch: Batch, omitted_names: Set[str]) -> ColumnDigests:
     names = batch.columns.keys() - omitted_names
@@ -140,18 +142,30 @@ class SparseRewriter:
         return True
 
     def finish_segments(self) -> None:
+        """A job waits for all but replicas, so those tables share their other rows for now."""
         for rewrite in self._rewrites.values():
             if rewrite.new_sources:
-                rewrite.writer.finish()
-                self._cache.add_segment(
-                    rewrite.new, self._dataset, self._request, rewrite.get_digests
-                )
+                is_large = rewrite.former.record.buffers[1].byte_count >= _MINIMUM_SHARED_BYTES
+                may_share = is_large and not self._request.is_replica
+                is_shared = may_share and rewrite.writer.share_kept_rows()
+                self._finish_rewrite(rewrite, rewrite.former if is_shared else None)
+
+    def purge_segment(self, record: SegmentRecord) -> None:
+        """Replace `record` by a segment without the claims of its `replaced_sources`."""
+        if rewrite := self._start_rewrite(record):
+            self._finish_rewrite(rewrite, None)
+            self._cache.remove_segments([record.id])
+
+    def _finish_rewrite(self, rewrite: _Rewrite, shared: OpenSegment | None) -> None:
+        rewrite.writer.finish()
+        arguments = rewrite.new, self._dataset, self._request, rewrite.get_digests, shared
+        self._cache.add_segment(*arguments)
 
     def _start_rewrite(self, record: SegmentRecord) -> _Rewrite | None:
         cache, is_replica = self._cache, self._request.is_replica
         if (base := cache.borrow_segment(record, self._guard)) is None:
             return None
-        expected_bytes = record.buffers[1].byte_count
+        expected_bytes = record.byte_count - record.buffers[0].byte_count
         new = cache.create_segment(expected_bytes, is_replica, self._guard, self._stack, base)
         self._rewrites[record.id] = _Rewrite(
             SparseTableWriter(base.segment, new.sparse_file), new, base

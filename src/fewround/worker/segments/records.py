@@ -41,10 +41,11 @@ class SegmentRecord(Struct, frozen=True):
     plan: ColumnPlan
     hints: SegmentHints  # with which it was built
     merged_row_count: int
-    buffers: tuple[BufferRecord, BufferRecord]  # the main one and the sparse one
+    buffers: tuple[BufferRecord, ...]  # the main one, the sparse one, and any former sparse one
     digests: tuple[SourceDigest | None, ...]  # by source
     is_in_memory: bool = False  # only the core that built it has it
     core_index: int | None = None  # of a core that has it open
+    replaced_sources: Ranges = ()  # their claims remain in the former sparse buffer
 
     @property
     def roles(self) -> dict[str, Role]:
