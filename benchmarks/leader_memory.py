@@ -9,6 +9,7 @@ of anonymous memory is killed, and the run fails. Row counts are checked, and es
 import argparse
 import contextlib
 import json
+import os
 import statistics
 import tempfile
 import threading
@@ -27,6 +28,7 @@ from fewround import Client
 from fewround.limits import MAXIMUM_UNFINISHED_JOB_COUNT
 
 _FILES_PER_WORKER, _FILE_ROW_COUNT, _REAL_ROW_COUNT = 50, 1_000_000, 400_000
+_CORES = sorted(os.sched_getaffinity(0))
 _MEMORY_POLL_SECONDS = 0.05
 _URGENT_GAP_SECONDS = 2.0
 _PAUSE_SECONDS = 15.0
@@ -119,8 +121,19 @@ class Load:
         print(label, json.dumps({key: round(x, 2) for key, x in figures.items()}), flush=True)
 
 
+def reserve_leader_cores(cluster, core_count):
+    """Let the leader alone use `core_count` cores, so that no emulator causes its stalls."""
+    own = psutil.Process()
+    for process in (own, *own.children(recursive=True)) if core_count else ():
+        cores = _CORES[:core_count] if process.pid == cluster.leader.pid else _CORES[core_count:]
+        with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
+            for thread in process.threads():
+                os.sched_setaffinity(thread.id, cores)
+
+
 def run_load(load, arguments, executor):
     cluster, client = load.cluster, load.client
+    reserve_leader_cores(cluster, arguments.leader_cores)
     load.run_small_fit(_URGENT_PRIORITY)
     load.print_state("idle", urgent=load.run_small_fit(_URGENT_PRIORITY))
     formula, count = FORMULAS[arguments.model], arguments.large_fits
@@ -147,6 +160,7 @@ def run_load(load, arguments, executor):
     load.time_urgent_fits("running", lambda: 4 * sum(x.done() for x in large) >= count)
     if not load.monitor.has_exceeded_cap.is_set():
         load.print_state("failover", failover=cluster.replace_leader())
+        reserve_leader_cores(cluster, arguments.leader_cores)
     load.time_urgent_fits("resumed", lambda: all(x.done() for x in large))
     if load.monitor.has_exceeded_cap.is_set():
         raise MemoryError(f"a coordinator exceeded {arguments.cap_gib} GiB")
@@ -172,6 +186,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=MAXIMUM_UNFINISHED_JOB_COUNT)
     parser.add_argument("--clients", type=int, default=200)
     parser.add_argument("--relays", type=int, default=4)
+    parser.add_argument("--leader-cores", type=int, default=0, help="that only the leader uses")
     parser.add_argument("--cap-gib", type=float, default=3.0)
     arguments = parser.parse_args()
     dataset = EmulatedDataset(arguments.workers, _FILES_PER_WORKER, _FILE_ROW_COUNT, 0)

@@ -179,7 +179,6 @@ async def test_queued_job_does_not_bind_its_design_from_cached_levels():
     assert len(bound_levels) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the size is checked after all loads")
 @run_in_event_loop
 async def test_component_fits_are_not_loaded_beyond_the_submission_limit(tmp_path, monkeypatch):
     for name in ("_MAXIMUM_SUBMISSION_BYTES", "_MAXIMUM_UNFINISHED_BYTES"):

@@ -1,11 +1,14 @@
 """Look-ups in the repository that answer an unknown name with an API error."""
 
 import asyncio
+from collections import Counter
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from fewround.coordinator.access.quotas import check_embedded_size, estimate_decoded_bytes
+from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER, Submitter
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.manifests.assignments import Assignment, decode_entry, find_checkpoint
 from fewround.coordinator.manifests.block_lists import BlockLists
@@ -93,15 +96,20 @@ async def load_fits(repository: Repository, submission: AnySubmission) -> dict[s
     }
 
 
-async def embed_components(repository: Repository, model: ModelSpecification) -> ModelSpecification:
+async def embed_components(
+    repository: Repository, model: ModelSpecification, submitter: Submitter = UNNAMED_SUBMITTER
+) -> ModelSpecification:
     """Return `model` with the fit of each job id in its `models`. Refuse an edited result."""
     for name, source in (model.models or {}).items():
         if isinstance(source, dict) and source.get("checksum"):
             await asyncio.to_thread(_check_component, name, source)
-    fits = {
-        name: msgspec.to_builtins(await load_fit(repository, job_id))
-        for name, job_id in list_component_jobs(model.models).items()
-    }
+    job_ids, documents, byte_count = list_component_jobs(model.models), {}, 0
+    for job_id, count in Counter(job_ids.values()).items():
+        documents[job_id] = msgspec.to_builtins(await load_fit(repository, job_id))
+        byte_count += count * estimate_decoded_bytes(msgspec.json.encode(documents[job_id]))
+        check_embedded_size(byte_count, submitter)
+        await asyncio.sleep(0)  # a cached result needs no wait
+    fits = {name: documents[job_id] for name, job_id in job_ids.items()}
     return replace(model, models=(model.models or {}) | fits) if fits else model
 
 

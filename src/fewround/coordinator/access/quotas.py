@@ -32,9 +32,9 @@ def check_submission_size(content: bytes) -> None:
         )
 
 
-def check_embedded_size(byte_count: int, submitter: Submitter | None = None) -> None:
+def check_embedded_size(byte_count: int, submitter: Submitter) -> None:
     """Refuse a submission that its saved fits make too large for an empty queue."""
-    share = _SUBMITTER_SHARE if submitter and not submitter.has_role("commit") else 1.0
+    share = 1.0 if submitter.has_role("commit") else _SUBMITTER_SHARE
     if byte_count > (limit := int(share * _MAXIMUM_UNFINISHED_BYTES)):
         raise ApiError(
             "invalid_request",

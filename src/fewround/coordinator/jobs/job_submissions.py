@@ -140,7 +140,9 @@ class JobSubmissions:
             fits = await catalog.load_fits(self._repository, submission)
             submission = embed_fits(submission, fits)
             if specification := getattr(submission, "model", None):
-                specification = await catalog.embed_components(self._repository, specification)
+                specification = await catalog.embed_components(
+                    self._repository, specification, submitter
+                )
                 submission = replace(submission, model=specification)
             status = replace(status, fits_digest=compute_fits_digest(fits))
             if (formula := get_formula(submission)) is not None:
