@@ -2,12 +2,14 @@
 
 import asyncio
 import re
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Protocol
 
 from msgspec.structs import replace
 
 from fewround.coordinator.commits.transaction import commit_dataset, is_decided_by_name
+from fewround.coordinator.core.worker_registry import Liveness
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.shared.commits import scan_location
@@ -22,6 +24,11 @@ from fewround.protocol.datasets import Inventory
 from fewround.store.repository import Repository
 
 _VERSION_NUMBER = re.compile("0*[0-9]{1,19}")  # as text, it has leading zeros
+_POLL_SECONDS = 0.01
+
+
+class _LateWorkerAnsweredError(Exception):
+    """The attempt's inventories lack a worker that is not absent after all."""
 
 
 class CommitInventories(Protocol):
@@ -45,12 +52,41 @@ class DiskSource:
         # The state of the last attempt, and its inventories, which keep their `id` values unique.
         self._examined: tuple[object, object] | None = None
         self._outcome: CommitOutcome | None = None
+        self._late_workers: set[str] = set()  # that the latest scan has not waited for
 
     async def commit_files(
         self, request: CommitRequest, commit_inventories: CommitInventories
     ) -> CommitOutcome:
+        """A delivery is checked without the late workers, and again if one of them answers."""
         _check_disk_options(request)
+        if request.deliveries:
+            with suppress(_LateWorkerAnsweredError):
+                inventories = await self._scan_workers(request, waits_for_late_workers=False)
+                return await self._commit_scan(request, commit_inventories, inventories)
         inventories = await self._scan_workers(request)
+        return await self._commit_scan(request, commit_inventories, inventories)
+
+    async def confirm_absences(self) -> None:
+        """Return once each worker that the scan has omitted is lost, or else end the attempt.
+
+        So a brief stall never makes an outcome report a silent worker, or too few replicas.
+        """
+        registry = self._driver.core.registry
+        while self._late_workers:
+            if not self._late_workers.isdisjoint(registry.list_workers(Liveness.READY)):
+                self._examined = None
+                raise _LateWorkerAnsweredError
+            late = self._late_workers.intersection(registry.list_workers(Liveness.LATE))
+            if all(map(registry.is_lost, late)):
+                return
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _commit_scan(
+        self,
+        request: CommitRequest,
+        commit_inventories: CommitInventories,
+        inventories: dict[str, Inventory],
+    ) -> CommitOutcome:
         state = self._repository.datasets[self._name].sequence, list(map(id, inventories.values()))
         if not (self._outcome and self._examined and state == self._examined[0]):
             self._examined = state, inventories
@@ -62,10 +98,17 @@ class DiskSource:
         return self._outcome
 
     async def _scan_workers(
-        self, request: CommitRequest, awaited: frozenset[str] = frozenset()
+        self,
+        request: CommitRequest,
+        awaited: frozenset[str] = frozenset(),
+        waits_for_late_workers: bool = True,
     ) -> dict[str, Inventory]:
         """Return fresh inventories. Unless `request` names its blocks, await silent members."""
-        inventories = await self._driver.scan_dataset(self._name, awaited)
+        inventories = await self._driver.scan_dataset(
+            self._name, awaited, waits_for_late_workers=waits_for_late_workers
+        )
+        connected = self._driver.core.registry.list_workers(Liveness.READY, Liveness.LATE)
+        self._late_workers = set() if waits_for_late_workers else connected - inventories.keys()
         dataset, absent = self._repository.datasets[self._name], self._list_absent(inventories)
         is_stated = request.deliveries or has_all_hashes(request)
         if not (awaited or is_stated or absent.isdisjoint(dataset.members)):

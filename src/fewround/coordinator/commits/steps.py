@@ -82,11 +82,11 @@ async def run_commit(
     Other commits may run during that wait. `on_candidate` gets the snapshot that the commit would
     make, whenever new files are being read, unless the commit changes many committed blocks.
     """
+    disks = DiskSource(leader.repository, leader.driver, name)
     commit_inventories = partial(
-        _commit_inventories, leader, name, request, submitter, on_candidate
+        _commit_inventories, leader, name, request, submitter, on_candidate, disks
     )
     deadline = time.monotonic() + (0 if request.dry_run else request.availability_timeout)
-    disks = DiskSource(leader.repository, leader.driver, name)
     while True:
         async with leader.commit_locks[name]:
             # The leadership may have ended during the wait for `commit_locks`.
@@ -180,6 +180,7 @@ async def _commit_inventories(
     request: CommitRequest,
     submitter: str | None,
     on_candidate: OnCandidate,
+    disks: DiskSource,
     inventories: dict[str, Inventory],
     shared: SharedCommit | None = None,
 ) -> CommitOutcome:
@@ -198,6 +199,7 @@ async def _commit_inventories(
             change,
             report_candidate,
         )
+        await disks.confirm_absences()
         leader.check_serving()
         deferred = leader.deferred_comparisons.create_record(
             difference.dataset, difference.allowances.globs, comparison.is_complete
