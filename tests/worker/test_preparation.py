@@ -1,9 +1,11 @@
 """The stored results that an idle worker computes after a job."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import numpy as np
 from msgspec import Raw
+from msgspec.structs import replace
 
 from fewround.blocks.caches import block_results
 from fewround.blocks.caches.block_results import BlockResults
@@ -189,3 +191,62 @@ async def test_replicas_get_sums_only_once_their_build_has_failed(tmp_path, monk
     await service._segments._pack_replicas(DATASET)  # the store has no space
     await service._prepare_replicas(DATASET, Raw(encode_value(request)), [])
     assert open_results(root, request).list_missing_ranges(ranges) == []
+
+
+def create_task(job_id, ranges, borrowed=(), content=None):
+    content = content or Raw(encode_value(create_levels_request("y ~ x")))
+    task = Task(Token(1, job_id, 0, ""), 0, (0, 0.0), DATASET, tuple(ranges), content)
+    return replace(task, borrowed_block_ids=tuple(rows[0] for rows in borrowed))
+
+
+def write_ranges(data, count):
+    for index in range(count):
+        data.write_file(str(index), {"y": np.ones(10), "x": np.arange(10) + index})
+    return [(entry.block_id, 0, 10) for entry in data.scan_files().values()]
+
+
+async def wait_for_idle_work(queue):
+    async with asyncio.timeout(60):
+        while queue._calls:
+            await asyncio.sleep(0.01)
+
+
+@run_in_event_loop
+async def test_hedges_do_not_replace_the_own_rows(tmp_path, monkeypatch):
+    monkeypatch.setattr(preparation, "_DELAY_SECONDS", 0.0)
+    data, root = DataDirectory(tmp_path), tmp_path / "sums"
+    ranges, queue = write_ranges(data, 5), IdleQueue(TaskRunner(data.reader, root))
+    service, own, others = create_preparation(data, queue, root), ranges[:2], ranges[2:]
+    for job_id, tasks in (("both", [own, others, own[:1]]), ("only a hedge", [others])):
+        for rows in tasks:
+            service.record_task(create_task(job_id, rows, others if rows is others else ()))
+        service.retain_jobs(set())
+        await wait_for_idle_work(queue)
+        assert service.own_ranges == {DATASET: own}
+
+
+@run_in_event_loop
+async def test_models_are_summed_for_planned_rows_until_their_owner_returns(tmp_path, monkeypatch):
+    """The other rows stand for packed replicas, which get no sums."""
+    monkeypatch.setattr(preparation, "_DELAY_SECONDS", 0.0)
+    monkeypatch.setattr(preparation.Preparation, "_prepare_replicas", AsyncMock())
+    data, root = DataDirectory(tmp_path), tmp_path / "sums"
+    ranges, queue = write_ranges(data, 4), IdleQueue(TaskRunner(data.reader, root))
+    service, (own, moved, lent, other) = create_preparation(data, queue, root), ranges
+
+    async def run_night(formula, borrowed):
+        request = StoredBindingRequest(create_levels_request(formula))
+        service.record_task(create_task(formula, [own, *borrowed], borrowed))
+        content = Raw(encode_value(request))
+        service.record_request(PreparationRequest(formula, DATASET, (content,), "model"))
+        await wait_for_idle_work(queue)
+        return open_results(root, request)
+
+    results = await run_night("y ~ x", [other])  # a hedge
+    assert results.list_missing_ranges(ranges) == [moved, lent, other]
+    service.record_plan(DATASET, [own, moved, lent], [lent[0]])
+    await wait_for_idle_work(queue)
+    assert results.list_missing_ranges(ranges) == [other]
+    assert service.own_ranges == {DATASET: [own, moved]}
+    assert (await run_night("x ~ y", [lent])).list_missing_ranges(ranges) == [moved, other]
+    assert (await run_night("y ~ I(2 * x)", [])).list_missing_ranges(ranges) == [moved, lent, other]

@@ -39,6 +39,7 @@ from fewround.protocol.messages import (
     CoordinatorMessage,
     Heartbeat,
     HeartbeatRequest,
+    PlannedRows,
     PreparationRequest,
     Scan,
     ScanReply,
@@ -209,5 +210,5 @@ class Driver:
     def _count_message(self, message: Any, byte_count: int) -> None:
         if isinstance(message, (Scan, ScanReply)):
             self.count_bytes(message.job_id, byte_count)
-        elif not isinstance(message, (Heartbeat, HeartbeatRequest)):
+        elif not isinstance(message, (Heartbeat, HeartbeatRequest, PlannedRows)):
             self.count_bytes(message.token.job_id, byte_count)

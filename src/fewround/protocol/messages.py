@@ -119,6 +119,14 @@ class PreparationRequest(_Message, frozen=True):
     model_names: frozenset[str] | None = None  # all registered ones; others lose that protection
 
 
+class PlannedRows(_Message, frozen=True):
+    """The worker's rows in a dataset's next job, after another worker has left or returned."""
+
+    dataset: DatasetName
+    packed_ranges: PackedRanges
+    borrowed_block_ids: tuple[str, ...]  # see `Task`
+
+
 class Cancellation(_Message, frozen=True):
     token: Token
     index: int
@@ -371,6 +379,7 @@ CoordinatorMessage = (
     | Task
     | Cancellation
     | PreparationRequest
+    | PlannedRows
     | ListingRequest
     | ShareUpdate
     | UploadGrant

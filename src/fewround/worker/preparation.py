@@ -2,7 +2,8 @@
 
 After a job, those are the results of the blocks that other holders read in it, for a takeover, and
 the results that the coordinator requests for the next refit. A registered model's results do not
-wait for idle time: they precede jobs of the default priority, and no later fit cancels them.
+wait for idle time: they precede jobs of the default priority, and no later fit cancels them. They
+are also computed when the leader's plan changes between two jobs (journal/absent-workers.md).
 """
 
 import asyncio
@@ -26,6 +27,7 @@ from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import PreparationRequest, RowRange, Task, Token
 from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID
 from fewround.worker.idle import IdleQueue
+from fewround.worker.own_rows import choose_own_ranges, divide_borrowed_ranges
 from fewround.worker.segment_planner import SegmentPlanner
 from fewround.worker.segments.catalog import Division
 
@@ -50,7 +52,8 @@ class _Work:
 @dataclass(slots=True)
 class _Job:
     dataset: str
-    largest_task: Task | None = None
+    own_ranges: tuple[RowRange, ...] = ()  # see `choose_own_ranges`
+    borrowed_ranges: set[RowRange] = field(default_factory=set)
     stored_requests: list[Raw] = field(default_factory=list)  # of its tasks
     next_requests: Sequence[Raw] = ()
     model_request: PreparationRequest | None = None  # if the job is a registered model's
@@ -70,6 +73,9 @@ class Preparation:
         self._fit_work: list[list[_Work]] = []  # the unfinished work of each fit, latest first
         self._registration_lock = asyncio.Lock()
         self._model_lock = asyncio.Lock()  # one model's work at a time, beside the idle work
+        self._model_requests: dict[str, PreparationRequest] = {}  # the latest, by model
+        self._borrowed_ranges: dict[str, list[RowRange]] = {}  # by dataset, those of absent workers
+        self._replanned_datasets: set[str] = set()  # whose own segments may not be loaded
         self._own_path = results_directory.with_name("own-blocks.msgpack")
         # By dataset, this worker's rows in the last job. They have its cached columns and segments.
         self.own_ranges = (
@@ -79,13 +85,33 @@ class Preparation:
 
     def record_task(self, task: Task) -> None:
         job = self._jobs.setdefault(task.token.job_id, _Job(task.dataset))
-        if job.largest_task is None or len(task.ranges) >= len(job.largest_task.ranges):
-            job.largest_task = task
+        job.own_ranges = choose_own_ranges(job.own_ranges, task)
+        job.borrowed_ranges.update(divide_borrowed_ranges(task.ranges, task.borrowed_block_ids)[1])
         if inspect_request(task.request).is_stored:
             job.stored_requests.append(task.request)
 
+    def record_plan(
+        self, dataset: str, ranges: Sequence[RowRange], borrowed_block_ids: Sequence[str]
+    ) -> None:
+        """Prepare the registered models for the rows of a `PlannedRows` message."""
+        own, self._borrowed_ranges[dataset] = divide_borrowed_ranges(ranges, borrowed_block_ids)
+
+        async def prepare_rows() -> None:
+            if await self._record_own_ranges(dataset, own):
+                self._replanned_datasets.add(dataset)
+                own_ranges = await asyncio.to_thread(list, split_ranges(own))
+                for message in self._list_model_requests(dataset):
+                    self._submit_model_work(message, own_ranges, False)
+            self._submit_borrowed_work(dataset)
+
+        self._queue.submit_work(("plan", dataset), prepare_rows, is_concurrent=True)
+
     def record_request(self, message: PreparationRequest) -> None:
+        if message.model:
+            self._model_requests[message.model] = message
         if message.model_names is not None:
+            for name in self._model_requests.keys() - message.model_names:
+                del self._model_requests[name]
             register = partial(self._register_model, message)
             self._queue.submit_work(object(), register, is_concurrent=True)
         job = self._jobs.setdefault(message.job_id, _Job(message.dataset))
@@ -108,13 +134,18 @@ class Preparation:
     async def _submit_work(self, job_id: str) -> None:
         """Newer work replaces unfinished work with the same purpose."""
         job = self._jobs.pop(job_id)
-        dataset, ranges = job.dataset, await self._record_own_ranges(job)
+        dataset = job.dataset
+        if job.own_ranges:  # it has none if, for example, the worker has restarted since
+            await self._record_own_ranges(dataset, list(job.own_ranges))
+            if self._borrowed_ranges.get(dataset):  # without an absence, they are those of hedges
+                self._borrowed_ranges[dataset] = sorted(job.borrowed_ranges)
+        ranges = self.own_ranges.get(dataset, [])
         if not (job.stored_requests or job.next_requests or job.model_request):
             return
         own_ranges = await asyncio.to_thread(list, split_ranges(ranges))
         if message := job.model_request:
-            work = partial(self._prepare_model, message, own_ranges, bool(job.stored_requests))
-            self._queue.submit_work(("model", message.model), work, is_concurrent=True)
+            self._submit_model_work(message, own_ranges, bool(job.stored_requests))
+            self._submit_borrowed_work(dataset)
             return
         used = {self._get_purpose(request): request for request in job.stored_requests}
         purposes = map(self._get_purpose, job.next_requests)
@@ -141,6 +172,35 @@ class Preparation:
                     self._queue.submit_work(key, run)
         self._submit_fit_work(fit_work)
 
+    def _list_model_requests(self, dataset: str) -> list[PreparationRequest]:
+        return [item for item in self._model_requests.values() if item.dataset == dataset]
+
+    def _submit_model_work(
+        self, message: PreparationRequest, own: list[RowRange], has_own_results: bool
+    ) -> None:
+        work = partial(self._prepare_model, message, own, has_own_results)
+        self._queue.submit_work(("model", message.model), work, is_concurrent=True)
+
+    def _submit_borrowed_work(self, dataset: str) -> None:
+        async def prepare_rows() -> None:
+            """This also loads their segments, which a refit reads again for a restated file."""
+            ranges = list(split_ranges(self._borrowed_ranges[dataset]))
+            for message in self._list_model_requests(dataset):
+                for request in (*self._list_used_requests(message), *message.requests):
+                    held = self._segments.get_dataset(dataset).list_held_ranges(ranges)
+                    await self._prepare_entries(
+                        dataset, request, held, IDLE_RANK, False, is_borrowed=True
+                    )
+
+        if self._borrowed_ranges.get(dataset):
+            self._queue.submit_work(("borrowed", dataset), prepare_rows)
+        else:
+            self._queue.cancel_work(("borrowed", dataset))
+
+    def _list_used_requests(self, message: PreparationRequest) -> list[Raw]:
+        """Return the last one of each purpose."""
+        return list({self._get_purpose(item): item for item in message.used_requests}.values())
+
     async def _register_model(self, message: PreparationRequest) -> None:
         def save_registration() -> None:
             requests = *message.used_requests, *message.requests
@@ -156,8 +216,7 @@ class Preparation:
         self, message: PreparationRequest, own: list[RowRange], has_own_results: bool
     ) -> None:
         """Compute all that a model's next refit may need. The job may have run on other workers."""
-        dataset = message.dataset
-        used = list({self._get_purpose(item): item for item in message.used_requests}.values())
+        dataset, used = message.dataset, self._list_used_requests(message)
         for prepare, requests in (
             (self._prepare_own_rows, [*message.requests, *([] if has_own_results else used)]),
             (self._prepare_replicas, [*used, *message.requests]),
@@ -171,6 +230,9 @@ class Preparation:
                     await self._segments.pack_rows_now(dataset, tuple(own), template)
                 for request in requests:
                     await prepare(dataset, request, own, _REGISTERED_RANK)
+        if dataset in self._replanned_datasets:  # late claims of replicas have replaced some
+            await self._segments.get_dataset(dataset).load_rows(tuple(own), template)
+            self._replanned_datasets.discard(dataset)
 
     def _submit_fit_work(self, latest: list[_Work]) -> None:
         """Move the work of all fits to the end of the queue, since most are never refitted.
@@ -186,18 +248,15 @@ class Preparation:
         for work in sorted(chain.from_iterable(self._fit_work), key=lambda x: not x.is_own):
             work.call = self._queue.submit_work(work.key, work.run)
 
-    async def _record_own_ranges(self, job: _Job) -> list[RowRange]:
-        if (task := job.largest_task) is None:  # for example, it has restarted since
-            return self.own_ranges.get(job.dataset, [])
-        borrowed_ids = set(task.borrowed_block_ids)
-        ranges = [rows for rows in task.ranges if rows[0] not in borrowed_ids]
-        if ranges != self.own_ranges.get(job.dataset, []):
-            self.own_ranges = self.own_ranges | {job.dataset: ranges}
+    async def _record_own_ranges(self, dataset: str, ranges: list[RowRange]) -> bool:
+        """Return whether they differ from the previous ones."""
+        if is_changed := ranges != self.own_ranges.get(dataset, []):
+            self.own_ranges = self.own_ranges | {dataset: ranges}
             self.own_ranges_replaced.set()
             self.own_ranges_replaced = asyncio.Event()
             save = partial(save_cached_value, self._own_path, _OWN_RANGES_KEY, self.own_ranges)
             await asyncio.to_thread(save)
-        return ranges
+        return is_changed
 
     async def _prepare_own_rows(
         self,
@@ -232,6 +291,7 @@ class Preparation:
         ranges: Sequence[RowRange],
         rank: _Rank,
         omits_packed_rows: bool,
+        is_borrowed: bool = False,
     ) -> bool:
         """Return False if the disk is full, or the entries are too large to keep."""
         list_missing = self._open_results(dataset, request).list_missing_ranges
@@ -242,7 +302,9 @@ class Preparation:
         task = division.apply_to_task(Task(_TOKEN, 0, rank, dataset, (), request))
         steps = [] if omits_packed_rows else division.list_steps()
         for part in chain(steps, _group_ranges(division.other_ranges)):
-            await self._queue.run_task(replace(task, ranges=part), rank)
+            borrowed_ids = tuple(rows[0] for rows in part) if is_borrowed else ()
+            step = replace(task, ranges=part, borrowed_block_ids=borrowed_ids)
+            await self._queue.run_task(step, rank)
             entries = list(split_ranges(part))
             if len(await asyncio.to_thread(list_missing, entries)) == len(entries):
                 return False

@@ -32,6 +32,7 @@ from fewround.protocol.messages import (
     ListingRequest,
     OutputRequest,
     OwnRanges,
+    PlannedRows,
     PreparationRequest,
     Registration,
     RegistrationRequest,
@@ -50,7 +51,7 @@ from fewround.protocol.messages import (
     decode_coordinator_message,
     decode_worker_message,
 )
-from fewround.protocol.packing import RangeUnpacker
+from fewround.protocol.packing import PackedRanges, RangeUnpacker
 from fewround.protocol.request_deltas import RequestDeltas
 from fewround.protocol.shares import Failure
 from fewround.store.revision_file import RevisionFile
@@ -158,6 +159,9 @@ class Session:
                 worker.preparation.record_request(message)
                 requests = *message.requests, *message.used_requests
                 self._group.create_task(self._downloader.load_attachments(*requests))
+            case PlannedRows(dataset, packed, borrowed_ids):
+                if (ranges := self._unpack_ranges(dataset, packed)) is not None:
+                    worker.preparation.record_plan(dataset, ranges, borrowed_ids)
             case ListingRequest():
                 self._start_request(("listing", message.request_id), self._run_listing(message))
             case OutputRequest():
@@ -209,14 +213,20 @@ class Session:
 
     async def _start_task(self, task: Task) -> None:
         if packed := task.packed_ranges:
-            inventory = self._worker.inventories.get_inventory(task.dataset, packed.version)
-            if inventory is None:
+            if (ranges := self._unpack_ranges(task.dataset, packed)) is None:
                 await self._send_message(TaskRequest(task.token, task.index))
                 return
-            if self._unpacker.inventory is not inventory:
-                self._unpacker = RangeUnpacker(inventory)
-            task = replace(task, ranges=self._unpacker.unpack_ranges(packed))
+            task = replace(task, ranges=ranges)
         self._start_request((task.token, task.index), self._run_task(task))
+
+    def _unpack_ranges(self, dataset: str, packed: PackedRanges) -> tuple[RowRange, ...] | None:
+        """Return None if the worker no longer has the inventory that `packed` refers to."""
+        inventory = self._worker.inventories.get_inventory(dataset, packed.version)
+        if inventory is None:
+            return None
+        if self._unpacker.inventory is not inventory:
+            self._unpacker = RangeUnpacker(inventory)
+        return self._unpacker.unpack_ranges(packed)
 
     def _start_request(self, key: object, coroutine: Coroutine[Any, Any, None]) -> None:
         if key in self._requests:  # a retransmission

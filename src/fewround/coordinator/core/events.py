@@ -17,6 +17,7 @@ from fewround.protocol.messages import (
     Contribution,
     Heartbeat,
     HeartbeatRequest,
+    PlannedRows,
     Scan,
     ScanReply,
     Task,
@@ -154,6 +155,13 @@ class SnapshotCommitted(Struct, frozen=True):
     snapshot: Snapshot
 
 
+class MembersChanged(Struct, frozen=True):
+    """Some of `members` have left or returned. While idle, the core sends `PlannedRows`."""
+
+    snapshot: Snapshot
+    members: Sequence[str]
+
+
 Event = (
     WorkerConnected
     | DrainingChanged
@@ -167,12 +175,13 @@ Event = (
     | JobClosed
     | InventoriesRequested
     | SnapshotCommitted
+    | MembersChanged
 )
 
 
 class Send(Struct, frozen=True):
     worker: str
-    message: Scan | Task | Cancellation | HeartbeatRequest
+    message: Scan | Task | Cancellation | HeartbeatRequest | PlannedRows
     packed_ranges: PackedRanges | None = None  # replaces a task's ranges, which are then a `Part`
 
 

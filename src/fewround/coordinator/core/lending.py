@@ -4,37 +4,48 @@ A replica that took them for its own would pack them beside its own rows, and re
 own to the next leader (journal/hedges.md).
 """
 
-import copy
-from collections.abc import Set
+from collections.abc import Generator, Mapping, Sequence, Set
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fewround.coordinator.core.assignment_table import AssignmentTable
 from fewround.coordinator.core.parts import Part
+from fewround.coordinator.core.work_budget import ARRAY_ITEMS_PER_BLOCK
 
 _MINIMUM_LENT_ROW_COUNT = 100_000  # the ids of smaller files would cost more than their move
+_DECODED_IDS_PER_BLOCK = 32  # they take as long as the assignment of one block
+
+Masks = Mapping[str, NDArray[np.bool_]]  # by worker, an item for each range of its part
 
 
-def mark_borrowed_rows(
+def find_borrowed_ranges(
     table: AssignmentTable, absent_workers: Set[str], has_unknown_files: bool
-) -> dict[str, Part]:
-    """Return copies of the parts that have rows of `absent_workers`, by worker.
+) -> Masks:
+    """Return a mask for each part that has rows of `absent_workers`.
 
     With `has_unknown_files`, one of those may also own any range that has no owner.
     """
-    index, marked = table.index, dict[str, Part]()
     if not absent_workers:
-        return marked
+        return {}
+    index, workers = table.index, table.get_workers()
     is_absent = index.workers.mark_workers(absent_workers)
     is_absent[0] = has_unknown_files
-    workers = table.get_workers()
-    lent = np.flatnonzero(is_absent[index.owners[: len(workers)]] & (workers != 0)).astype(np.int32)
-    lent = lent[index.count_rows(lent) >= _MINIMUM_LENT_ROW_COUNT]
-    block_ids: dict[str, list[str]] = {}
-    for range_index, rows in zip(lent.tolist(), index.list_ranges(lent), strict=True):
-        if range_index not in table.partial_indices:
-            block_ids.setdefault(index.workers.names[workers[range_index]], []).append(rows[0])
-    for name, ids in block_ids.items():
-        marked[name] = copy.copy(table.parts[name])
-        marked[name].borrowed_block_ids = tuple(ids)
-    return marked
+    is_lent = is_absent[index.owners[: len(workers)]] & (workers != 0)
+    is_lent[list(table.partial_indices)] = False
+    lent = np.flatnonzero(is_lent).astype(np.int32)
+    is_lent[lent] = index.count_rows(lent) >= _MINIMUM_LENT_ROW_COUNT
+    numbers = np.flatnonzero(np.bincount(workers[is_lent])).tolist()
+    names = map(index.workers.names.__getitem__, numbers)
+    return {name: is_lent[table.parts[name].indices] for name in names}
+
+
+def mark_borrowed_ranges(
+    parts: Sequence[tuple[str, Part]], masks: Masks
+) -> Generator[int, None, list[tuple[str, Part]]]:
+    """Return `parts` with the marks of `masks`, in steps of one part."""
+    marked = dict(parts)
+    for name, mask in masks.items():
+        marked[name], decoded_count = marked[name].mark_ranges(mask)
+        yield len(mask) // ARRAY_ITEMS_PER_BLOCK**2 + decoded_count // _DECODED_IDS_PER_BLOCK
+    return list(marked.items())

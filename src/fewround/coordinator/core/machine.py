@@ -18,6 +18,7 @@ from fewround.coordinator.core.events import (
     JobClosed,
     JobOpened,
     JobPaused,
+    MembersChanged,
     MessageReceived,
     PriorityRaised,
     RefuseJob,
@@ -30,6 +31,7 @@ from fewround.coordinator.core.events import (
 )
 from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.job import JobRun
+from fewround.coordinator.core.planned_rows import announce_plan
 from fewround.coordinator.core.planner import AssignmentPlan, AssignmentPlanner
 from fewround.coordinator.core.work_budget import PREPARATION_SHARE, Work, WorkBudget
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
@@ -60,6 +62,7 @@ class Core:
         self._budget = WorkBudget()
         self.planner = AssignmentPlanner(self.registry, self._budget)
         self._preparations: dict[str, Work] = {}  # by dataset; they run while no job is open
+        self._announcements: list[Send] = []  # of the running step of `_preparations`
         self._scan_ids = itertools.count(1)
 
     def handle_event(self, event: Event) -> list[Instruction]:
@@ -84,7 +87,7 @@ class Core:
             case TimeElapsed(seconds):
                 self.registry.advance_clock(seconds)
                 self._budget.refill()
-                self._prepare_plans()
+                instructions += self._prepare_plans()
                 for scan in self._scans.values():
                     instructions += scan.check_timeouts()
                 busy_workers = self._check_replies()
@@ -156,11 +159,17 @@ class Core:
                     event.waits_for_late_workers,
                 )
                 instructions += self._scans[request_id].request_all_scans()
+            case MembersChanged(snapshot):
+                locations, send = self._locations[snapshot.dataset], self._announcements.append
+                self._preparations[snapshot.dataset] = itertools.chain(
+                    announce_plan(event, self.planner, self.registry, locations, send),
+                    self.planner.prepare_plan(snapshot, locations),
+                )
             case SnapshotCommitted(snapshot):
                 locations = self._locations[snapshot.dataset]
                 work = self.planner.prepare_plan(snapshot, locations)
                 self._preparations[snapshot.dataset] = work
-                self._prepare_plans()
+                instructions += self._prepare_plans()
         return instructions + self._update_jobs() + self._report_complete_scans()
 
     def is_awaiting_members(self, dataset: str) -> bool:
@@ -218,10 +227,12 @@ class Core:
                         run.record_scan(worker, message)
         return []
 
-    def _prepare_plans(self) -> None:
+    def _prepare_plans(self) -> list[Send]:
         for dataset, work in list(self._preparations.items()) if not self.jobs else ():
             if self._budget.run_work(work, PREPARATION_SHARE):
                 del self._preparations[dataset]
+        announcements, self._announcements[:] = self._announcements.copy(), []
+        return announcements
 
     def _update_jobs(self) -> list[Instruction]:
         instructions: list[Instruction] = []

@@ -1,11 +1,13 @@
 """The row ranges of one task, with the forms that are derived from them."""
 
+import copy
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import chain, pairwise
 from typing import Any, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fewround.coordinator.core.block_index import Indices, Records, create_records, unpack_records
 from fewround.properties import cached_property
@@ -24,6 +26,7 @@ class Part(Sequence[RowRange]):
     """
 
     borrowed_block_ids: tuple[str, ...] = ()  # see `Task`
+    _marking: "tuple[bytes, Part] | None" = None  # the last result of `mark_ranges`, with its mask
     _packing: PackedRanges | None = None
     _additions: tuple[RangeKeys, list[RowRange]] | None = None  # with the earlier part's `keys`
 
@@ -52,6 +55,31 @@ class Part(Sequence[RowRange]):
     def digest(self) -> int:
         """The sum of `hash_range` over the ranges, modulo 2**64."""
         return int(self.keys.sum())
+
+    @cached_property
+    def _borrowed_ids(self) -> frozenset[str]:
+        return frozenset(self.borrowed_block_ids)
+
+    def mark_ranges(self, is_borrowed: NDArray[np.bool_]) -> tuple["Part", int]:
+        """Return a copy with these borrowed ranges, and the number of ids that this has decoded.
+
+        An equal mask gives the same copy again, so that jobs share what is derived from it.
+        """
+        if self._marking and self._marking[0] == is_borrowed.tobytes():
+            return self._marking[1], 0
+        marked = copy.copy(self)
+        marked._marking, ids = None, self._records["id"][self.indices[is_borrowed]]
+        marked.__dict__.pop("_borrowed_ids", None)
+        marked.borrowed_block_ids = tuple(map(bytes.decode, ids.tolist()))
+        self._marking = is_borrowed.tobytes(), marked
+        return marked, len(ids)
+
+    def inherit_marks(self, source: "Part") -> "Part":
+        """Mark the borrowed ranges of this new part, which is a subset of `source`."""
+        if source.borrowed_block_ids:
+            ids = source._borrowed_ids
+            self.borrowed_block_ids = tuple(rows[0] for rows in self if rows[0] in ids)
+        return self
 
     def get_records(self, selection: Any = slice(None)) -> Records:
         records: Records = self._records.take(self.indices[selection])

@@ -10,7 +10,7 @@ from fewround.coordinator.core import owners, work_budget
 from fewround.coordinator.core.balancing import Shares, assign_evenly
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.dataset_schedule import DatasetSchedule
-from fewround.coordinator.core.lending import mark_borrowed_rows
+from fewround.coordinator.core.lending import find_borrowed_ranges, mark_borrowed_ranges
 from fewround.coordinator.core.parts import Part, create_parts
 from fewround.coordinator.core.rebalancing import Rebalancer
 from fewround.coordinator.core.row_coverage import RowSet
@@ -35,7 +35,10 @@ class AssignmentPlan:
         """Return the plan that tiles only `block_ids`, with the same worker for each row."""
         selected, unassigned = yield from self.find_ranges(block_ids, snapshot, locations)
         filled = {position: ranges for position, ranges in enumerate(selected) if ranges}
-        parts = [(self.parts[position][0], part) for position, part in create_parts(filled)]
+        parts = [
+            (self.parts[position][0], part.inherit_marks(self.parts[position][1]))
+            for position, part in create_parts(filled)
+        ]
         yield sum(map(len, selected)) // 8
         unassigned_rows = RowSet({})
         unassigned_rows.add(sorted(unassigned))
@@ -104,32 +107,38 @@ class AssignmentPlanner:
         self.prepared_plans[snapshot.dataset] = snapshot, _extract_plan(saved)
 
     def create_plan(
-        self, snapshot: Snapshot, locations: BlockLocations, members: Sequence[str] | None = ()
+        self,
+        snapshot: Snapshot,
+        locations: BlockLocations,
+        members: Sequence[str] | None = (),
+        may_move: bool = True,
     ) -> Generator[int, None, AssignmentPlan]:
         """Assign rows to `list_owning_workers`, in steps between which anything may change.
 
         While rows of absent `members` are lent, no row changes its owner. Nor does any if
-        `members` is None, which means that they are unknown.
+        `members` is None, which means that they are unknown, or without `may_move`.
         """
         registry, dataset = self._registry, snapshot.dataset
         list_workers = registry.list_owning_workers
+        self._budget.reserve_blocks(self._series[dataset].return_files(snapshot, locations))
         saved, block_count = yield from self._update_schedule(snapshot, locations, list_workers)
         self._hashed.pop(dataset, None)
         self._shares.pop(dataset, None)
         absent = registry.list_lending_workers(members) if members else set()
-        borrowing = mark_borrowed_rows(
-            saved.table, absent, bool(absent - locations.inventories.keys())
-        )
+        if unscanned := set(members or ()) - locations.inventories.keys():
+            absent |= unscanned & registry.list_owning_workers()
+        masks = find_borrowed_ranges(saved.table, absent, not absent.isdisjoint(unscanned))
         rebalancer = Rebalancer(saved.table, locations, registry.speeds, registry.row_limits)
-        may_move = members is not None and not borrowing
+        may_move = may_move and members is not None and not masks
         if may_move and (moves := rebalancer.move_ranges(self._budget, next(self._turns))):
             blocks = filter(None, (snapshot.get_block(rows[0]) for rows in moves))
             self._series[dataset].record_owners(blocks, moves, locations)
         self._budget.reserve_blocks(block_count)
         plan = _extract_plan(saved)
-        plan.parts[:] = ((name, borrowing.get(name, part)) for name, part in plan.parts)
         _check_plan(plan, snapshot)  # after an error, the next job starts without `saved`
         self._schedules[dataset] = saved
+        if masks:
+            plan.parts[:] = yield from mark_borrowed_ranges(plan.parts, masks)
         return plan
 
     def create_commit_plan(

@@ -7,6 +7,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 
+import numpy as np
+
 from fewround.coordinator.core import owners, work_budget
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.work_budget import Work
@@ -43,6 +45,26 @@ class SeriesOwners:
         for series, members in _find_series(blocks, locations).items():
             names = (workers.get((block.id, 0, block.row_count)) for block in members)
             self._owners[series].update(filter(None, names))
+
+    def return_files(self, snapshot: Snapshot, locations: BlockLocations) -> int:
+        """Give a series' owner the files that it has received while absent. Return the cost.
+
+        Their commit saw one holder, and so left them without an owner.
+        """
+        index = locations.update_index()
+        changed = np.flatnonzero(index.is_changed if self._owners else ()).astype(np.int32)
+        changed = changed[index.owners[changed] == 0]
+        changed = changed[index.count_rows(changed) >= MINIMUM_SERIES_ROW_COUNT]
+        ranges = index.list_ranges(changed[: work_budget.BLOCKS_PER_TICK])
+        blocks = filter(None, (snapshot.get_block(rows[0]) for rows in ranges))
+        workers = {
+            (block.id, 0, block.row_count): min(self._owners[series])
+            for series, members in _find_series(blocks, locations).items()
+            if self._owners.get(series)
+            for block in members
+        }
+        owners.add_owners(index, workers)
+        return len(ranges) // 2
 
     def group_ranges(
         self,

@@ -1,11 +1,16 @@
-"""The leader's count of under-replicated blocks between commits, for its status and metrics."""
+"""The leader's count of under-replicated blocks between commits, for its status and metrics.
+
+The same scan lets the workers prepare the registered models for the rows that they gain.
+"""
 
 import asyncio
 import time
 from typing import NoReturn
 
+from fewround.coordinator.core.events import MembersChanged
 from fewround.coordinator.core.worker_registry import Liveness
 from fewround.coordinator.leadership.leader import Leader
+from fewround.coordinator.models import records
 
 _POLL_SECONDS = 1.0
 _SCAN_INTERVAL_SECONDS = 300.0  # a disk can lose files while its worker stays connected
@@ -33,6 +38,16 @@ async def check_replicas(leader: Leader) -> NoReturn:
             is_due = (is_idle and state != known) or time.monotonic() > scan_time
             if is_due and leader.is_serving and await _update_count(leader, name):
                 checked[name] = state, time.monotonic() + _SCAN_INTERVAL_SECONDS
+                if state != known:
+                    await _announce_plan(leader, name)
+
+
+async def _announce_plan(leader: Leader, name: str) -> None:
+    repository, dataset = leader.repository, leader.repository.datasets[name]
+    if dataset.latest_snapshot and not dataset.shared and records.list_models(repository, name):
+        snapshot = await repository.load_snapshot(name, dataset.latest_snapshot)
+        if repository.datasets.get(name) is dataset:
+            leader.driver.handle_event(MembersChanged(snapshot, dataset.members))
 
 
 async def _update_count(leader: Leader, name: str) -> bool:
