@@ -11,10 +11,13 @@ def schedule_faults(world):
 def inject_fault(world):
     fault = world.random.choice(world.faults)
     world.statistics.update(["faults", fault.__name__])
-    fault(world, world.random.choice(world.workers), world.random.uniform(0.1, 6))
+    worker = world.random.choice(world.workers)
+    worker.is_disturbed |= fault is not replace_leader
+    fault(world, worker, world.random.uniform(0.1, 6))
 
 
 def pause_worker(world, worker, seconds):
+    worker.is_disturbed = True
     worker.paused_until = max(worker.paused_until, world.now + seconds)
 
 
@@ -28,7 +31,7 @@ def restart_worker(world, worker, seconds):
         for leader in list(world.leaders):
             world.connect_worker(leader, worker)
 
-    worker.is_running = False
+    worker.is_running, worker.is_disturbed = False, True
     world.disconnect_worker(worker)
     world.schedule(seconds, start_worker)
 

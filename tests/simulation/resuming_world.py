@@ -4,11 +4,14 @@ As in a real cluster, a new leader continues after any saved exchange, and a wor
 with the reply to a former leader's equal task.
 """
 
+from collections import defaultdict
+
 from msgspec.structs import replace
 
 from fewround.coordinator.core import events
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.messages import Task
+from fewround.worker import retained_tasks
 from tests.simulation import faults
 from tests.simulation.promises import require
 from tests.simulation.world import EXCHANGE_COUNT, RECOVERY_SECONDS, World
@@ -69,7 +72,7 @@ class ResumingWorld(World):
     def __init__(self, seed, worker_count):
         self.has_lost_zone = False
         self._saved_counts = {}  # by job id, the exchanges in its log
-        self._replies = {}  # by worker, request and rows
+        self._replies = defaultdict(list)  # by `_identify_job`, each with its task
         super().__init__(seed, worker_count)
 
     def create_job(self, job_id):
@@ -116,7 +119,7 @@ class ResumingWorld(World):
 
     def _dispatch_to_worker(self, leader, worker, incarnation, message):
         is_awake = incarnation == worker.incarnation and self.now >= worker.paused_until
-        reply = isinstance(message, Task) and self._replies.get(_identify_task(worker, message))
+        reply = isinstance(message, Task) and self._find_reply(worker, worker.unpack_task(message))
         if is_awake and reply and reply.token.epoch < message.token.epoch:
             self.statistics["adopted"] += 1
             reply = replace(reply, token=message.token, index=message.index)
@@ -124,13 +127,18 @@ class ResumingWorld(World):
         else:
             super()._dispatch_to_worker(leader, worker, incarnation, message)
 
+    def _find_reply(self, worker, task):
+        earlier = reversed(self._replies[_identify_job(worker, task)])
+        return next((reply for x, reply in earlier if retained_tasks._is_equal(x, task)), None)
+
     def _finish_task(self, leader, worker, running):
-        self._replies[_identify_task(worker, running.task)] = worker.answer_task(running)
+        task = running.task
+        self._replies[_identify_job(worker, task)].append((task, worker.answer_task(running)))
         super()._finish_task(leader, worker, running)
 
 
-def _identify_task(worker, task):
-    return worker.name, worker.incarnation, bytes(task.request), frozenset(task.ranges)
+def _identify_job(worker, task):
+    return worker.name, worker.incarnation, task.token.job_id
 
 
 def run_resuming_schedule(seed):

@@ -66,9 +66,9 @@ class CommitWorld(World):
         require(is_whole, "commit: the scan ended without a briefly silent worker")
         self.schedule(0.001, super().handle_event, leader, self.jobs[instruction.request_id])
 
-    def _check_scanned_workers(self, job, scanned_workers):
+    def _check_scanned_workers(self, leader, job, scanned_workers):
         if not job.is_commit:
-            super()._check_scanned_workers(job, scanned_workers)
+            super()._check_scanned_workers(leader, job, scanned_workers)
 
     def _request_exchange(self, leader, job_id, index):
         job = self.jobs[job_id]

@@ -72,6 +72,7 @@ class RemovalWorld(World):
         if self.keeps_copy:
             holder, fault = self.random.choice(self.workers), self.random.choice(MEMBER_FAULTS)
             self.statistics.update(["faults", fault.__name__])
+            holder.is_disturbed = True
             fault(self, holder, self.random.uniform(1, 8))
             holder.add_block(self.block)
 

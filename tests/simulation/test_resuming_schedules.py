@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from tests.simulation import resuming_world
+from fewround.worker import retained_tasks
 from tests.simulation.promises import PromiseViolationError
 from tests.simulation.resuming_world import FAULTS, run_resuming_schedule
 
@@ -14,11 +14,16 @@ def test_promises_hold_when_jobs_resume_and_a_zone_stays_away():
     assert not statistics["refused"]
 
 
-def test_reply_to_another_request_is_caught(monkeypatch):
-    def ignore_request(worker, task):
-        return worker.name, frozenset(task.ranges)
-
-    monkeypatch.setattr(resuming_world, "_identify_task", ignore_request)
+@pytest.mark.parametrize(
+    "is_equal",
+    [
+        lambda first, second: sorted(first.ranges) == sorted(second.ranges),
+        lambda first, second: first.request == second.request,
+    ],
+    ids=["request", "rows"],
+)
+def test_reply_to_another_task_is_caught(monkeypatch, is_equal):
+    monkeypatch.setattr(retained_tasks, "_is_equal", is_equal)
     with pytest.raises(PromiseViolationError, match="promise 2"):
         for seed in range(60):
             run_resuming_schedule(seed)

@@ -3,6 +3,7 @@
 import itertools
 
 import numpy as np
+from msgspec.structs import replace
 
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.datasets import FileEntry, Inventory, Piece
@@ -13,6 +14,7 @@ from fewround.protocol.messages import (
     TaskProgress,
     count_rows,
 )
+from fewround.protocol.packing import RangeUnpacker
 from tests.simulation.promises import compute_checksum
 
 
@@ -23,7 +25,7 @@ class RunningTask:
         positions = {file.block_id: index for index, file in enumerate(files)}
         self.task = task
         self.ranges = sorted(task.ranges, key=lambda rows: positions.get(rows[0], len(files)))
-        self.seconds_per_row = seconds / count_rows(task.ranges)
+        self.seconds_per_row = seconds / max(count_rows(task.ranges), 1)
         self.seconds = 0.0
 
     @property
@@ -54,6 +56,8 @@ class SimulatedWorker:
         self.is_running = True
         self.incarnation = 0  # a restart ends the tasks of the previous one
         self.running_tasks = {}  # by token and index
+        self.unpackers = {}  # by the version of an inventory that it has reported
+        self.is_disturbed = False  # a fault has hit it, or one of its messages
 
     def add_block(self, block):
         self.set_files([*self.files, FileEntry(block.path, block.id, block.row_count)])
@@ -79,8 +83,20 @@ class SimulatedWorker:
     def answer_scan(self, scan):
         version = f"{self.name}/{self.disk_version}"
         files = (*self.files, *self.uncommitted_files)
-        inventory = None if version == scan.known_version else self.disk_fault or Inventory(files)
+        inventory = self.disk_fault or Inventory(files)
+        if version not in self.unpackers:  # unlike `files`, a disk has each path only once
+            self.unpackers[version] = RangeUnpacker(
+                Inventory(tuple(dict.fromkeys(inventory.files)))
+            )
+        inventory = None if version == scan.known_version else inventory
         return ScanReply(scan.scan_id, scan.dataset, scan.job_id, version, inventory)
+
+    def unpack_task(self, task):
+        """Return None unless it has the inventory that the task's ranges refer to."""
+        if not (packed := task.packed_ranges):
+            return task
+        unpacker = self.unpackers.get(packed.version)
+        return unpacker and replace(task, ranges=unpacker.unpack_ranges(packed), packed_ranges=None)
 
     def answer_task(self, running):
         task, ranges = running.task, running.ranges

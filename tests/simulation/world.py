@@ -24,6 +24,7 @@ from fewround.protocol.messages import (
     HeartbeatRequest,
     Scan,
     Task,
+    TaskRequest,
 )
 from tests.simulation import faults
 from tests.simulation.promises import ExchangeAudit, require
@@ -42,6 +43,7 @@ SUBSET_EXCHANGE_INDEX = 3  # covers only some blocks, as a refit's `new_blocks` 
 @dataclass(eq=False)
 class Leader:
     core: Core
+    elected_at: float
     connected: set = field(default_factory=set)
     audits: dict = field(default_factory=dict)
     paused_until: float = 0.0
@@ -54,6 +56,9 @@ class Store:
     def __init__(self):
         self.epoch = 0
         self.results = {}
+
+    def begin_term(self):
+        self.epoch += 1
 
     def is_current(self, epoch):
         return epoch == self.epoch
@@ -83,6 +88,7 @@ class World:
         self._queue = []
         self._sequence = itertools.count()
         self.snapshot = self._create_snapshot()
+        self._first_files = [(worker, worker.files) for worker in self.workers]
         blocks = {block.id: SimpleNamespace(holders=()) for block in self.snapshot.blocks}
         self.latest_commit = events.LatestCommit(list(self.workers_by_name), blocks)
 
@@ -107,8 +113,8 @@ class World:
         heapq.heappush(self._queue, (self.now + delay, next(self._sequence), action, arguments))
 
     def elect_leader(self):
-        self.store.epoch += 1
-        leader = Leader(Core(self.store.epoch))
+        self.store.begin_term()
+        leader = Leader(Core(self.store.epoch), self.now)
         self.leaders.append(leader)
         for worker in self.workers:
             self.schedule(
@@ -161,7 +167,7 @@ class World:
 
     def _accept_job(self, leader, job, inventories):
         """Refuse or open a job whose check has ended. The client repeats it for a later leader."""
-        self._check_scanned_workers(job, inventories)
+        self._check_scanned_workers(leader, job, inventories)
         files = (file for inventory in inventories.values() for file in inventory.files)
         if any(file.path == UNCOMMITTED_PATH for file in files):
             self.statistics["uncommitted"] += 1
@@ -176,11 +182,12 @@ class World:
             accepted = replace(job, scanned_workers=frozenset(inventories) or None)
             self.schedule(0.001, self.handle_event, leader, accepted)
 
-    def _check_scanned_workers(self, job, scanned_workers):
+    def _check_scanned_workers(self, leader, job, scanned_workers):
         """An exchange may start before the job's scan has ended, but must not close."""
-        is_healthy = not (self.statistics["faults"] or self.loss_rate or self.delay_rate)
-        if is_healthy and job.submitted_at > CONNECTION_SECONDS:
-            is_whole = len(scanned_workers) == len(self.workers)
+        if not 0 <= job.submitted_at - leader.elected_at <= CONNECTION_SECONDS:
+            healthy = {worker.name for worker in self.workers if not worker.is_disturbed}
+            self.statistics["scan checked beside a fault"] += 0 < len(healthy) < len(self.workers)
+            is_whole = healthy.issubset(scanned_workers)
             require(is_whole, "scan: an exchange closed before a healthy worker was scanned")
 
     def create_job(self, job_id):
@@ -200,7 +207,12 @@ class World:
 
     def check_refusal(self, job, reason):
         require(job.delay_timeout < 1, "refused before its delay timeout")
-        require(self.statistics["faults"] or self.loss_rate or self.delay_rate, "no cause")
+        healthy = (files for worker, files in self._first_files if not worker.is_disturbed)
+        held_ids = {file.block_id for files in healthy for file in files}
+        has_cause = any(
+            block.id not in held_ids for block in job.snapshot.blocks if block.row_count
+        )
+        require(has_cause, "no cause: each row has had a healthy holder all the time")
 
     def _submit_job(self, index):
         job = self.jobs[f"job-{index}"] = self.create_job(f"job-{index}")
@@ -208,10 +220,12 @@ class World:
 
     def _execute(self, leader, instruction):
         match instruction:
-            case events.Send(name, message):
+            case events.Send(name, message, packed_ranges):
                 require(name in leader.connected, "a message was sent without a connection")
                 if isinstance(message, Task):
                     self._check_new_blocks(message)
+                if packed_ranges:
+                    message = replace(message, ranges=(), packed_ranges=packed_ranges)
                 worker = self.workers_by_name[name]
                 self._transmit(
                     self._dispatch_to_worker, leader, worker, worker.incarnation, message
@@ -221,7 +235,7 @@ class World:
             case events.StartProgram(job_id):
                 self.schedule(0.001, self._request_exchange, leader, job_id, 0)
             case events.ResumeProgram(job_id, token, contributions, _, discarded, scanned_workers):
-                self._check_scanned_workers(self.jobs[job_id], scanned_workers)
+                self._check_scanned_workers(leader, self.jobs[job_id], scanned_workers)
                 leader.audits.pop(job_id).check_exchange_result(contributions)
                 self.statistics.update(discarded)
                 if token.exchange_index + 1 < self.exchange_count:
@@ -274,13 +288,16 @@ class World:
             require(saved == result, "promise 3: a result that a client saw was replaced")
             self.statistics[status] += 1
 
-    def _transmit(self, deliver, *arguments):
+    def _transmit(self, deliver, leader, worker, *arguments):
         is_faulty = self.now < self.fault_seconds
         if is_faulty and self.random.random() < self.loss_rate:
+            worker.is_disturbed = True
             return
         for _ in range(1 + (is_faulty and self.random.random() < self.duplication_rate)):
             is_delayed = is_faulty and self.random.random() < self.delay_rate
-            self.schedule(self.random.uniform(0, 1.5 if is_delayed else 0.01), deliver, *arguments)
+            worker.is_disturbed |= is_delayed
+            delay = self.random.uniform(0, 1.5 if is_delayed else 0.01)
+            self.schedule(delay, deliver, leader, worker, *arguments)
 
     def _dispatch_to_worker(self, leader, worker, incarnation, message):
         if incarnation != worker.incarnation:
@@ -300,13 +317,19 @@ class World:
             self._send_to_leader(leader, worker, Heartbeat(progress, probed_at=message.sent_at))
         elif isinstance(message, Cancellation):
             worker.running_tasks.pop((message.token, message.index), None)
-        elif (message.token, message.index) not in worker.running_tasks:
-            self.statistics["borrowed"] += bool(message.borrowed_block_ids)
-            seconds = worker.seconds_per_task * self.random.uniform(0.5, 2)
-            running = RunningTask(message, worker.files, seconds)
-            worker.running_tasks[message.token, message.index] = running
-            self._replay_contribution(leader, worker, message)
-            self._continue_task(leader, worker, running, 0.0)
+        elif not (task := worker.unpack_task(message)):
+            self.statistics["task requested"] += 1
+            self._send_to_leader(leader, worker, TaskRequest(message.token, message.index))
+        elif (task.token, task.index) not in worker.running_tasks:
+            self._start_task(leader, worker, task)
+
+    def _start_task(self, leader, worker, task):
+        self.statistics["borrowed"] += bool(task.borrowed_block_ids)
+        seconds = worker.seconds_per_task * self.random.uniform(0.5, 2)
+        running = RunningTask(task, worker.files, seconds)
+        worker.running_tasks[task.token, task.index] = running
+        self._replay_contribution(leader, worker, task)
+        self._continue_task(leader, worker, running, 0.0)
 
     def _replay_contribution(self, leader, worker, task):
         """Deliver a reply to another leader's task just when it is most like the expected one."""
