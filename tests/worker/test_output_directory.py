@@ -129,18 +129,25 @@ def test_restored_job_keeps_the_output_that_it_has_finished(directory, tmp_path,
         assert list_published_digits(tmp_path) == "12"
 
 
-@pytest.mark.xfail(strict=True, reason="A worker that missed `finish` restores its backup.")
-def test_restored_job_leaves_one_output_if_only_some_workers_have_finished(tmp_path):
-    digits = set()
-    for worker, steps in (("w0", ["finish", "remove"]), ("w1", ["remove"])):
-        root = tmp_path / worker
-        directory = OutputDirectory(str(root / "output"), str(root / "data"), worker)
+@pytest.mark.parametrize("has_next_attempt", [False, True])
+def test_worker_that_missed_the_end_of_a_restored_job_keeps_its_attempt(tmp_path, has_next_attempt):
+    directories = {
+        worker: OutputDirectory(str(tmp_path / worker / "output"), str(tmp_path / "data"), worker)
+        for worker in ("w0", "w1")
+    }
+    for directory in directories.values():
         run_steps(directory, stage_files(directory, "old", "1"))
         run_steps(directory, request := stage_files(directory, "new", "2", overwrite=True))
-        for step in steps:
+    directories["w0"].answer_request(replace(request, step="finish", attempt_id=""))
+    replies = [x.answer_request(replace(request, step="inspect")) for x in directories.values()]
+    assert [reply.finished_attempt_id for reply in replies] == ["2", ""]
+    for worker, directory in directories.items():
+        directory.answer_request(replace(request, step="finish"))
+        if has_next_attempt:
+            run_steps(directory, stage_files(directory, "new", "3", overwrite=True))
+        for step in ("finish", "remove"):
             directory.answer_request(replace(request, step=step))
-        digits.add(list_published_digits(root))
-    assert len(digits) == 1
+        assert list_published_digits(tmp_path / worker) == "2"
 
 
 @pytest.mark.parametrize("damage", [Path.unlink, lambda path: path.write_text("ro")])

@@ -320,7 +320,7 @@ class OutputRequest(_Message, frozen=True):
 
     request_id: int
     store_revision: StoreRevision  # a worker ignores the request of an earlier leader
-    step: Literal["prepare", "publish", "remove", "finish"]
+    step: Literal["inspect", "prepare", "publish", "remove", "finish"]
     name: DatasetName
     job_id: DatasetName  # likewise a path component
     job_ids: tuple[DatasetName, ...]  # the unfinished jobs whose directory `name` it may delete
@@ -339,6 +339,9 @@ class OutputReply(_Message, frozen=True):
     outcome: Literal["done", "lost", "exists", "failed"]
     message: str = ""  # the path of the directory if it is "done", and otherwise the cause
     has_output: bool = False  # a job has written that directory
+    # For "inspect", if the directory is that of the request's job.
+    finished_attempt_id: str = ""  # its attempt, if the worker has received "finish"
+    workers: tuple[str, ...] = ()  # all that have files of that attempt
 
 
 class DirectoryRequest(_Message, frozen=True):

@@ -88,13 +88,20 @@ class OutputDirectory:
             identity = f"{present.job_id} {present.attempt_id}".encode() if present else b""
             is_finished = marker.exists() and marker.read_bytes() == identity
             is_unfinished = bool(present and present.job_id in request.job_ids and not is_finished)
+            if request.step == "inspect":
+                return _describe_attempt(request, present, is_finished)
             if request.step == "remove":
                 self._restore_output(request, target, is_unfinished)
             elif request.step == "finish":
-                if present and present.job_id == request.job_id and not is_finished:
+                is_own = present and present.job_id == request.job_id and not is_finished
+                if present and is_own and request.attempt_id in ("", present.attempt_id):
                     marker.parent.mkdir(exist_ok=True)
                     write_atomically(marker, identity)
-                self._delete_directory(target.parent / _BACKUP_NAME / request.name, request.job_id)
+                backups = target.parent / _BACKUP_NAME / request.name
+                backup = _read_manifest(backups / request.job_id)
+                # A resumed job has made a backup of its finished attempt.
+                if not (request.attempt_id and backup and backup.job_id == request.job_id):
+                    self._delete_directory(backups, request.job_id)
             elif os.path.lexists(target) and not is_replaceable:
                 source = f"the output of job {present.job_id}" if present else "no output of a job"
                 message = f"{target} exists on {self._worker}, and is {source}."
@@ -244,6 +251,15 @@ def _describe_output(root: Path, directory: Path) -> HeldOutput | None:
             path = path.encode(errors="surrogateescape").decode(errors="backslashreplace")
             return HeldOutput(path, manifest.job_id, manifest.dataset, manifest.snapshot)
     return None
+
+
+def _describe_attempt(
+    request: OutputRequest, present: OutputManifest | None, is_finished: bool
+) -> OutputReply:
+    if not (present and present.job_id == request.job_id):
+        return OutputReply(request.request_id, "done")
+    attempt_id = present.attempt_id if is_finished else ""
+    return OutputReply(request.request_id, "done", "", True, attempt_id, tuple(present.workers))
 
 
 def _list_other_files(directory: Path, manifest: OutputManifest) -> list[str]:

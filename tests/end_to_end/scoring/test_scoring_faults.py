@@ -176,6 +176,40 @@ def test_unfinished_overwrite_restores_the_earlier_output(cluster, fit, ending):
     wait_for_cleanup(cluster, ".replaced/*")
 
 
+@pytest.mark.parametrize("ending", ["cancelled", "complete"])
+def test_restored_job_leaves_one_output_if_a_worker_missed_its_end(tmp_path, ending):
+    write_blocks(table := TABLE[:6000], tmp_path / "data", replicas=2)
+    with run_cluster(tmp_path / "data", tmp_path / "state", replica_count=2) as cluster:
+        fit = cluster.client.fit("claims", FORMULA, exposure="exposure")
+        cluster.client.predict(fit, output_dataset="prices")
+        root = get_output_root(cluster) / "w1"
+        shutil.copytree(root / "prices", tmp_path / "old")
+        cluster.pause("w1")
+        job_id = submit_scoring(cluster, fit, "prices", overwrite=True)
+        wait_until(lambda: has_prepared(cluster, "w0", job_id))
+        cluster.pause("w0")
+        cluster.resume("w1")
+        wait_until(lambda: find_paths(cluster, f"w1/.replaced/prices/{job_id}"))
+        cluster.back_up_store(tmp_path / "backup.zip")
+        cluster.resume("w0")
+        result = wait_for_result(cluster, job_id)
+        wait_for_cleanup(cluster, ".replaced/*")
+        cluster.kill("w1")
+        # As if it had not received `finish`.
+        (root / ".staging/prices.complete").unlink(missing_ok=True)
+        shutil.copytree(tmp_path / "old", root / ".replaced/prices" / job_id)
+        cluster.restore_store(tmp_path / "backup.zip")
+        cluster.restart("coordinator-1")
+        cluster.client.confirm_store()
+        if ending == "cancelled":
+            cluster.client.cancel_job(job_id)
+        cluster.recover()
+        resumed = wait_for_result(cluster, job_id)
+        assert resumed["status"] == ending
+        wait_for_cleanup(cluster, ".replaced/*")
+        check_output(cluster, resumed if ending == "complete" else result, fit, table)
+
+
 def test_job_that_waits_for_another_of_its_name_is_delayed(cluster, fit):
     first = start_publication(cluster, fit, "queued", cluster.kill)
     second = submit_scoring(cluster, fit, "queued", overwrite=True, where="policy < 9")

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Coroutine, Iterable, Mapping, Set
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping, Set
 from contextlib import suppress
 from functools import partial
 from typing import Any, Literal
@@ -43,6 +43,7 @@ _POLL_SECONDS = 0.05
 logger = structlog.get_logger()
 
 _Replies = Mapping[str, OutputReply]
+_Call = Callable[[Mapping[str, OutputRequest], Set[str]], Awaitable[_Replies]]  # and the required
 
 
 class Outputs:
@@ -122,10 +123,13 @@ class Outputs:
         if holders & list_excluded():
             return Publication()
         record = self._create_next_record(job_id, submission)
-        required = {*record.workers, *(record.replaced.workers if record.replaced else ())}
         status = self._repository.jobs.get(job_id)
+        wait = partial(self._run_step, job, submission)
         # A restored store does not know the jobs that have written the output since its backup.
-        is_restored = bool(status and self._repository.is_restored_since(status.submitted_at))
+        if is_restored := self._is_restored(job_id):
+            workers = await self._reconcile_attempts(record, wait) or set()
+            record = replace(record, workers=tuple(sorted(workers.union(record.workers))))
+        required = {*record.workers, *(record.replaced.workers if record.replaced else ())}
         template = replace(
             self._create_request(record, "prepare"),
             attempt_id=xxhash.xxh3_128_hexdigest(msgspec.json.encode(files)),
@@ -139,7 +143,6 @@ class Outputs:
             x: replace(template, files=files.files.get(x, []), is_required=x in required)
             for x in {*holders, *required, *self._registry.list_workers(*Liveness)}
         }
-        wait = partial(self._run_step, job, submission)
         if not _are_done(replies := await wait(requests, required), [*holders, *required], job_id):
             return Publication()
         owners = {worker for worker, reply in replies.items() if reply.has_output}
@@ -161,6 +164,34 @@ class Outputs:
         if holders & list_excluded():  # a retirement was checked during the first record's write
             return Publication()
         return Publication({worker: {replies[worker].message} for worker in holders})
+
+    def _is_restored(self, job_id: str) -> bool:
+        """A deleted job may have preceded the restore."""
+        status = self._repository.jobs.get(job_id)
+        return self._repository.is_restored_since(status.submitted_at if status else 0.0)
+
+    async def _reconcile_attempts(self, record: OutputRecord, call: _Call) -> set[str] | None:
+        """If any worker knows that a restored job was complete, send `finish` to all others.
+
+        They would undo that attempt otherwise. Return the workers that may have a directory, or
+        None unless all have answered.
+        """
+        request = replace(self._create_request(record, "inspect"), is_required=True)
+        optional = dict.fromkeys(
+            self._registry.list_workers(*Liveness), replace(request, is_required=False)
+        )
+        listed = {*record.workers, *(record.replaced.workers if record.replaced else ())}
+        while True:  # the manifests name the workers that the backup does not know
+            known = omit_retired_workers(self._repository, replace(record, workers=(*listed,)))
+            workers = set(known.workers)
+            replies = await call(optional | dict.fromkeys(workers, request), workers)
+            if not (others := {x for reply in replies.values() for x in reply.workers} - listed):
+                break
+            listed |= others
+        if attempt_id := max((x.finished_attempt_id for x in replies.values()), default=""):
+            request = replace(request, step="finish", attempt_id=attempt_id)
+            replies = await call(dict.fromkeys(workers, request), workers)
+        return None if _list_pending(replies, workers) else workers
 
     def _create_next_record(self, job_id: str, submission: ScoringSubmission) -> OutputRecord:
         """Return the job's record, whose `workers` are those of unfinished publications."""
@@ -203,6 +234,9 @@ class Outputs:
                 workers = tuple(sorted({*saved.workers, *saved.backup_workers}))
                 saved = replace(saved, workers=workers, is_published=False)
                 await _save_record(self._repository, saved)
+            is_restored = self._is_restored(saved.job_id)
+            if is_restored and await self._reconcile_attempts(saved, self._call_briefly) is None:
+                return
             record = replace(saved, workers=await self._call_step(saved, "remove", saved.workers))
             if record.replaced and not record.workers:
                 record = record.replaced
@@ -214,12 +248,16 @@ class Outputs:
     ) -> tuple[str, ...]:
         """Return those of `workers` that have not done `step`."""
         request = replace(self._create_request(record, step), is_required=True)
+        replies = await self._call_briefly(dict.fromkeys(workers, request), set(workers))
+        return _list_pending(replies, workers)
 
+    async def _call_briefly(
+        self, requests: Mapping[str, OutputRequest], required: Set[str]
+    ) -> _Replies:
         def is_waiting(replies: _Replies, seconds: float) -> bool:
-            return len(replies) < len(workers) and seconds < _REMOVAL_SECONDS
+            return not required <= replies.keys() and seconds < _REMOVAL_SECONDS
 
-        replies = await self._calls.call_workers(dict.fromkeys(workers, request), is_waiting)
-        return tuple(x for x in workers if x not in replies or replies[x].outcome != "done")
+        return await self._calls.call_workers(requests, is_waiting)
 
     async def _run_step(
         self,
@@ -257,7 +295,7 @@ class Outputs:
             job.commit_delay = None
 
     def _create_request(
-        self, record: OutputRecord, step: Literal["prepare", "remove", "finish"]
+        self, record: OutputRecord, step: Literal["inspect", "prepare", "remove", "finish"]
     ) -> OutputRequest:
         revision = self._repository.store_revision
         return OutputRequest(0, revision, step, record.name, record.job_id, record.job_ids)
@@ -291,6 +329,10 @@ async def _save_record(repository: Repository, record: OutputRecord) -> None:
     key = f"{OUTPUT_PREFIX}{record.name}/"
     is_kept = record.workers or record.is_published
     await repository.write_records(*(({key: record}, []) if is_kept else ({}, [key])))
+
+
+def _list_pending(replies: _Replies, workers: Iterable[str]) -> tuple[str, ...]:
+    return tuple(x for x in workers if x not in replies or replies[x].outcome != "done")
 
 
 def _are_done(replies: _Replies, workers: Iterable[str], job_id: str) -> bool:
