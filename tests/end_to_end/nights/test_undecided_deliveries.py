@@ -1,5 +1,7 @@
 """Deliveries whose effects hide each other. The README lists the expected failures."""
 
+import shutil
+
 import pandas as pd
 import pytest
 
@@ -23,13 +25,30 @@ def portfolio(cluster, tmp_path):
     return created
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its files are in no fitted snapshot")
-def test_faulty_delivery_that_is_compacted_before_any_run_is_held(portfolio):
+def compact_missed_deliveries(portfolio, rate):
+    """Return the path of the delivery that compacts them."""
     portfolio.run_delivery("1", create_rows(1, 60_000))
-    portfolio.commit_delivery("2", create_rows(2, 1500, rate=0))
+    portfolio.commit_delivery("2", create_rows(2, 1500, rate=rate))
     portfolio.commit_delivery("3", create_rows(3, 12_000))
     rows = portfolio.get_rows().query("record >= 20_000_000")
-    portfolio.run_delivery("4", rows, remove=["2", "3"], exit_code=3)
+    return portfolio.deliver("4", rows, remove=["2", "3"])
+
+
+@pytest.mark.parametrize("rate", [0, 0.6])
+def test_delivery_that_is_compacted_before_any_run_is_held_if_it_is_faulty(portfolio, rate):
+    portfolio.create_model("b")
+    path = compact_missed_deliveries(portfolio, rate)
+    for _ in range(2):
+        portfolio.run("--delivery", path, exit_code=0 if rate else 3)
+    expected = {"4": "published"} if rate else {"2": "held", "4": "held"}
+    assert portfolio.get_history() == portfolio.get_history("b") == {"1": "published", **expected}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no worker has its files any more")
+def test_faulty_delivery_that_is_compacted_and_deleted_before_any_run_is_held(portfolio):
+    path = compact_missed_deliveries(portfolio, 0)
+    shutil.rmtree(portfolio.root / "_retained")
+    portfolio.run("--delivery", path, exit_code=3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first fit scores no parts")

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from contextlib import suppress
 from functools import partial
 from typing import Any, cast
@@ -183,6 +183,13 @@ class JobService:
         if run is None or readable is None:
             return bool(run and run.delay_reason)
         return run.is_delayed_by_other_rows(readable)
+
+    def may_have_blocks(self, dataset: str, block_ids: Iterable[str]) -> bool:
+        """Return False if every member has reported its files, and one block is not among them."""
+        locations = self._driver.core.get_locations(dataset)
+        if not locations.inventories.keys() >= set(self._repository.datasets[dataset].members):
+            return True
+        return all(holders for _, holders in locations.find_holders((x, 0, 1) for x in block_ids))
 
     def get_status(self, job_id: str) -> JobStatus:
         status = catalog.get_job(self._repository, job_id)

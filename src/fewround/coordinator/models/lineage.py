@@ -21,6 +21,7 @@ from fewround.store.repository import Repository
 _CACHED_BLOCK_COUNT = 2**20
 _CACHED_TRACE_COUNT = 4096
 _BLOCK_ID_BYTES = 16
+_MAXIMUM_DILUTION = 2  # a further refit is worth its time only beyond this factor
 
 
 def list_new_deliveries(dataset: DatasetRecord, previous: str, snapshot: str) -> dict[str, str]:
@@ -150,6 +151,25 @@ class Lineage:
             )
             for change, trace in traces.items()
         ]
+
+    async def list_diluted_deliveries(
+        self, name: str, previous: str, snapshot_id: str
+    ) -> dict[str, Set[str]]:
+        """Return the blocks of each commit since `previous` that are now part of far more rows.
+
+        A correction or a restated month has about as many rows, and its own figures judge those.
+        """
+        dataset = self._repository.datasets[name]
+        keys = list(dict.fromkeys(list_new_deliveries(dataset, previous, snapshot_id).values()))
+        if len(keys) < 2:
+            return {}
+        steps, diluted = await self._load_steps(dataset, keys), dict[str, Set[str]]()
+        for index, key in enumerate(keys[:-1]):
+            later = [steps[item] for item in keys[index + 1 :]]
+            row_count = await asyncio.to_thread(_count_successor_rows, steps[key], later)
+            if row_count > _MAXIMUM_DILUTION * sum(steps[key].added.values()):
+                diluted[key] = steps[key].added.keys()
+        return diluted
 
     async def list_overwriting_deliveries(
         self, name: str, delivery: DeliveryRecord
@@ -307,6 +327,16 @@ def _count_removed_rows(steps: Mapping[str, Step]) -> Counter[str]:
     for block_id, key in removals.items():
         counts[key] += steps[key].removed[block_id]
     return counts
+
+
+def _count_successor_rows(step: Step, later: Iterable[Step]) -> int:
+    """Return the rows of the blocks that may have the additions of `step` after `later`."""
+    row_counts = dict(step.added)
+    for item in later:
+        if not row_counts.keys().isdisjoint(item.removed):
+            row_counts = {key: x for key, x in row_counts.items() if key not in item.removed}
+            row_counts |= {key: x for key, x in item.added.items() if key not in item.restored_ids}
+    return sum(row_counts.values())
 
 
 def _list_replacing_deliveries(trace: ChangeTrace, others: Iterable[ChangeTrace]) -> frozenset[str]:

@@ -57,7 +57,7 @@ class Publisher:
             if len(saved) == len(models := record.request.models):
                 record = replace(record, results=tuple(saved[x] for x in models), judged_models=())
             if changed or record.results is not None:
-                lines = [_create_audit_line(result, record.submitter) for result in changed]
+                lines = [create_audit_line(result, record.submitter) for result in changed]
                 await records.save_results(self._repository, changed, run=record, audit_lines=lines)
             run.record, run.results = record, saved
             for name in names:
@@ -128,6 +128,6 @@ def select_ready_models(run: ActiveRun) -> list[str]:
     return names[:MAXIMUM_ATOMIC_MODEL_COUNT]
 
 
-def _create_audit_line(result: ModelResult, submitter: str | None) -> dict[str, object]:
+def create_audit_line(result: ModelResult, submitter: str | None) -> dict[str, object]:
     fields = {key: getattr(result, key) for key in ("model", "delivery", "job_id")}
     return {"event": f"result_{result.status}", "submitter": submitter, **fields}
