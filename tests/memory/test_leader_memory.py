@@ -39,6 +39,7 @@ from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import run_exchange
 from fewround.protocol.messages import Contribution, Scan, Task, Token
 from fewround.protocol.specification import ModelSpecification
+from fewround.segments.derived import load_derived
 from fewround.store.sqlite import SqliteStore
 from tests.support.designs import create_levels_request, create_table
 from tests.support.leaders import answer_scan, run_leader, wait_until
@@ -135,6 +136,14 @@ def test_labels_of_all_factors_have_a_limit_on_the_leader_and_on_a_worker(monkey
     assert add_replies(LEVELS_REQUEST.create_result(), replies).errors == [EXCESS_LABELS]
     assert not any(reply.labels for reply in replies)
     assert compute_levels(np.arange(2000)).errors == [EXCESS_LABELS]
+
+
+def test_cache_of_a_segment_counts_the_labels_of_a_summary():
+    segment, summary = Mock(row_count=0), levels.InputSummary(levels=set(range(100_000)))
+    compute = Mock(return_value=summary)
+    for _ in range(2):
+        assert load_derived(segment, "levels", compute) is summary
+    assert compute.call_count == 2  # it exceeds the capacity of 1 MiB
 
 
 def test_cache_of_levels_evicts_by_bytes(monkeypatch):

@@ -11,6 +11,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from fewround.lru import LruCache
+from fewround.protocol.aggregate import measure_labels
 from fewround.segments.format import Entries, Segment
 
 # Of each of two caches. One has the sample, and the other the events of the responses.
@@ -76,6 +77,8 @@ def _count_bytes(value: Any) -> int:
         return _OBJECT_BYTES + value.nbytes
     if isinstance(value, bytes):
         return _OBJECT_BYTES + len(value)
+    if isinstance(value, set | frozenset):
+        return _OBJECT_BYTES + measure_labels(value)
     if is_dataclass(value):
         value = [getattr(value, field.name) for field in fields(value)]
     if isinstance(value, dict):
