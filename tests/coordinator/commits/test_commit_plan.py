@@ -1,5 +1,7 @@
 """The worker that hashes a new file also sums it, so that the file is decoded once."""
 
+from collections import Counter
+
 from fewround.coordinator.core.planner import AssignmentPlanner
 from fewround.protocol.datasets import Block, FileEntry, Snapshot
 from tests.support.planners import ROW_COUNT, WORKERS, Cluster, create_file, run_steps
@@ -74,3 +76,33 @@ def test_series_stays_on_one_worker_across_nights_and_leaders():
 
 def test_series_is_cut_if_the_balance_needs_it():
     assert commit_months(Cluster(), range(1, 13), 1, peer_count=3)[1] == [set(WORKERS[:3])]
+
+
+def commit_paths(cluster, version, paths):
+    """Deliver `paths` to two workers, and return the worker that hashes each."""
+    blocks = [Block(f"{version:016x}{x:016x}", path, ROW_COUNT) for x, path in enumerate(paths)]
+    for name in WORKERS[:2]:
+        inventory = cluster.locations.inventories.get(name)
+        kept = [x for x in inventory.files if x.path not in paths] if inventory else []
+        cluster.registry.add_worker(name)
+        cluster.report_files(name, kept + [FileEntry(x.path, x.id, ROW_COUNT) for x in blocks])
+    snapshot = Snapshot("claims", "c", tuple(blocks))
+    plan = run_steps(cluster.planner.create_commit_plan(snapshot, cluster.locations))
+    return {block.path: list_workers_by_block(plan)[block.id] for block in blocks}
+
+
+def test_restated_files_of_a_cut_series_go_to_the_owners_of_their_months():
+    cluster, paths = Cluster(), [f"month=2026-{x:02}/part-0.parquet" for x in range(1, 13)]
+    expected = commit_paths(cluster, 1, paths)
+    restated = [path for path in paths if expected[path] == WORKERS[0]][:4]
+    new = [f"new-{index}.parquet" for index in range(6)]
+    workers = commit_paths(cluster, 2, restated + new)
+    assert {workers[path] for path in restated} == {WORKERS[0]}
+    assert Counter(workers.values()) == dict.fromkeys(WORKERS[:2], 5)
+
+
+def test_slow_worker_hashes_fewer_new_files():
+    cluster, paths = Cluster(), [f"new-{index}.parquet" for index in range(9)]
+    commit_paths(cluster, 1, ["first.parquet"])
+    cluster.registry.speeds[WORKERS[0]] = 0.5
+    assert Counter(commit_paths(cluster, 2, paths).values()) == {WORKERS[0]: 3, WORKERS[1]: 6}

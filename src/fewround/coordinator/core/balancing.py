@@ -8,6 +8,7 @@ all when that worker fails.
 import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from itertools import chain
 
 from fewround.protocol.messages import RowRange, count_rows
@@ -21,15 +22,28 @@ Holders = Mapping[RowRange, Sequence[str]]  # at least one for each range, the p
 Shares = Counter[tuple[int, str]]  # a worker's rows, by the hash of their set of holders
 
 
+@dataclass(frozen=True)
+class Capacities:
+    """What else decides when a worker has read its ranges."""
+
+    fixed_loads: Mapping[str, float] = field(default_factory=dict)  # in rows, of other ranges
+    speeds: Mapping[str, float] = field(default_factory=dict)  # 1 by default
+
+
 def assign_evenly(
-    holders: Holders, shares: Shares | None = None, groups: Sequence[Sequence[RowRange]] = ()
+    holders: Holders,
+    shares: Shares | None = None,
+    groups: Sequence[Sequence[RowRange]] = (),
+    capacities: Capacities | None = None,
 ) -> dict[str, list[RowRange]]:
     """Return the ranges of each worker that gets any. A commit's batches update one `shares`.
 
     Each of `groups` has equal holders. It goes to one of them, unless the balance needs a cut.
     """
-    worker_count = len(set(chain.from_iterable(holders.values()))) or 1
-    mean = count_rows(holders) / worker_count
+    capacities, names = capacities or Capacities(), set(chain.from_iterable(holders.values()))
+    fixed_loads = {name: capacities.fixed_loads.get(name, 0.0) for name in names}
+    speeds = {name: capacities.speeds.get(name, 1.0) for name in names}
+    mean = (count_rows(holders) + sum(fixed_loads.values())) / (sum(speeds.values()) or 1)
     shares = Shares() if shares is None else shares
     if len(shares) > _MAXIMUM_SHARE_COUNT:
         shares.clear()
@@ -38,7 +52,8 @@ def assign_evenly(
     grouped = set(chain.from_iterable(members.values()))
     units = {rows: names for rows, names in holders.items() if rows not in grouped}
     units |= {rows: holders[group[0]] for rows, group in members.items()}
-    assignment = _Assignment(units, shares, len(units) >= _MINIMUM_DIVIDED_COUNT * worker_count)
+    divides_shared_rows = len(units) >= _MINIMUM_DIVIDED_COUNT * len(names)
+    assignment = _Assignment(units, shares, divides_shared_rows, Capacities(fixed_loads, speeds))
     assignment.reduce_maximum(mean)
     if members:
         assignment.expand_groups(members, holders)
@@ -47,11 +62,14 @@ def assign_evenly(
 
 
 class _Assignment:
-    def __init__(self, holders: Holders, shares: Shares, divides_shared_rows: bool) -> None:
+    def __init__(
+        self, holders: Holders, shares: Shares, divides_shared_rows: bool, capacities: Capacities
+    ) -> None:
         self.ranges: defaultdict[str, list[RowRange]] = defaultdict(list)
         self.row_counts: Counter[str] = Counter()
         self._holders, self._shares = holders, shares
-        expected: defaultdict[str, float] = defaultdict(float)
+        self._fixed_loads, self._speeds = capacities.fixed_loads, capacities.speeds
+        expected = dict(capacities.fixed_loads)
         by_holders: defaultdict[Sequence[str], list[RowRange]] = defaultdict(list)
         for rows, names in holders.items():
             by_holders[tuple(names)].append(rows)
@@ -68,7 +86,7 @@ class _Assignment:
                 if divides_shared_rows:
                     expected[name] = cost - row_count / len(names)
                     cost += _SHARED_ROW_WEIGHT * shares.get((key, name), 0)
-                if cost < lowest_cost:
+                if (cost := (cost + row_count) / self._speeds[name]) < lowest_cost:
                     lowest_cost, worker = cost, name
             expected[worker] += row_count
             self.ranges[worker].append(rows)
@@ -84,15 +102,25 @@ class _Assignment:
             self.ranges[name] = [rows for unit in units for rows in members.get(unit, [unit])]
 
     def reduce_maximum(self, mean: float) -> None:
-        row_counts = self.row_counts
-        while row_counts and (limit := _REDUCTION_RATIO * max(row_counts.values())) >= mean > 0:
-            overloaded = [name for name, count in row_counts.most_common() if count > limit]
+        """Shorten the longest time of a worker that has ranges. A time is in rows at speed 1."""
+        while mean > 0:
+            times = {
+                name: (count + self._fixed_loads[name]) / self._speeds[name]
+                for name, count in self.row_counts.items()
+                if count
+            }
+            if (limit := _REDUCTION_RATIO * max(times.values(), default=0.0)) < mean:
+                break
+            overloaded = sorted((x for x in times if times[x] > limit), key=lambda x: -times[x])
             if not all(self._reduce_rows(name, limit) for name in overloaded):
                 break
 
+    def _count_allowed_rows(self, worker: str, limit: float) -> float:
+        return max(limit * self._speeds[worker] - self._fixed_loads[worker], 0.0)
+
     def _reduce_rows(self, worker: str, limit: float) -> bool:
-        """Return whether `worker` could get down to `limit` rows, without another exceeding it."""
-        while self.row_counts[worker] > limit:
+        """Return whether `worker` could get down to the time `limit`, with no other above it."""
+        while self.row_counts[worker] > self._count_allowed_rows(worker, limit):
             if not (path := self._find_path(worker, limit)):
                 return False
             for source, rows, target in path:
@@ -113,7 +141,8 @@ class _Assignment:
                     if target == worker or target in moves:
                         continue
                     moves[target] = source, rows, target
-                    if (excess := self.row_counts[target] + _count_rows(rows) - limit) > 0:
+                    allowed_count = self._count_allowed_rows(target, limit)
+                    if (excess := self.row_counts[target] + _count_rows(rows) - allowed_count) > 0:
                         queue.append((target, excess))
                         continue
                     path = [moves[target]]

@@ -7,7 +7,7 @@ from itertools import chain, count, islice
 from typing import NamedTuple
 
 from fewround.coordinator.core import owners, work_budget
-from fewround.coordinator.core.balancing import Shares, assign_evenly
+from fewround.coordinator.core.balancing import Capacities, Shares, assign_evenly
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.dataset_schedule import DatasetSchedule
 from fewround.coordinator.core.lending import find_borrowed_ranges, mark_borrowed_ranges
@@ -20,6 +20,8 @@ from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.protocol.packing import hash_range
+
+_RESTATED_ROW_COST = 0.8  # in a night, relative to a new row, which the round must sum too
 
 
 @dataclass(frozen=True, slots=True)
@@ -170,9 +172,16 @@ class AssignmentPlanner:
             else:
                 unassigned_rows.add([rows])
         contested = {rows for rows, names in holders.items() if len(names) > 1}
-        groups = series.group_ranges(snapshot.blocks, holders, loads, locations)
-        assignment = assign_evenly(holders, self._shares[dataset], groups)
-        yield len(holders) // 2
+        groups, restated = series.group_ranges(snapshot.blocks, holders, loads, locations)
+        fixed_loads = defaultdict[str, float](float)
+        for rows, name in restated.items():
+            fixed_loads[name] += _RESTATED_ROW_COST * (rows[2] - rows[1])
+            del holders[rows]
+        capacities = Capacities(fixed_loads, speeds)
+        assignment = assign_evenly(holders, self._shares[dataset], groups, capacities)
+        for rows, name in restated.items():
+            assignment.setdefault(name, []).append(rows)
+        yield len(ranges) // 2
         workers = {
             rows: name for name, group in assignment.items() for rows in group if rows in contested
         }

@@ -5,7 +5,9 @@ See `protocol.file_series`. All of this affects only the speed of jobs.
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from functools import reduce
 from itertools import islice
+from operator import or_
 
 import numpy as np
 
@@ -13,10 +15,16 @@ from fewround.coordinator.core import owners, work_budget
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.work_budget import Work
 from fewround.protocol.datasets import Block, RowRange, Snapshot
-from fewround.protocol.file_series import MINIMUM_SERIES_ROW_COUNT, compute_series_key, group_series
+from fewround.protocol.file_series import (
+    MINIMUM_SERIES_ROW_COUNT,
+    compute_series_key,
+    count_months,
+    group_series,
+)
 
 # A series' owner gets its next file unless its load exceeds another holder's by this factor.
 _MAXIMUM_LOAD_RATIO = 1.25
+_MONTH_BIT_COUNT = 240  # months that are this far apart share a bit
 
 _Series = tuple[str, Sequence[str]]  # its key, and all its holders
 
@@ -26,7 +34,8 @@ class SeriesOwners:
 
     def __init__(self) -> None:
         self.is_complete = False  # `read_snapshot` has ended
-        self._owners: defaultdict[_Series, set[str]] = defaultdict(set)
+        # For each owner, the `_compute_month_bit` of its files.
+        self._owners: defaultdict[_Series, dict[str, int]] = defaultdict(dict)
 
     def read_snapshot(self, snapshot: Snapshot, locations: BlockLocations) -> Work:
         """Record the owners of the blocks that another leader has assigned."""
@@ -43,8 +52,13 @@ class SeriesOwners:
         self, blocks: Iterable[Block], workers: Mapping[RowRange, str], locations: BlockLocations
     ) -> None:
         for series, members in _find_series(blocks, locations).items():
-            names = (workers.get((block.id, 0, block.row_count)) for block in members)
-            self._owners[series].update(filter(None, names))
+            months, added = self._owners[series], defaultdict[str, int](int)
+            for block in members:
+                if owner := workers.get((block.id, 0, block.row_count)):
+                    added[owner] |= _compute_month_bit(block.path)
+            moved = reduce(or_, added.values(), 0)
+            for name in months.keys() | added.keys():
+                months[name] = months.get(name, 0) & ~moved | added[name]
 
     def return_files(self, snapshot: Snapshot, locations: BlockLocations) -> int:
         """Give a series' owner the files that it has received while absent. Return the cost.
@@ -58,7 +72,7 @@ class SeriesOwners:
         ranges = index.list_ranges(changed[: work_budget.BLOCKS_PER_TICK])
         blocks = filter(None, (snapshot.get_block(rows[0]) for rows in ranges))
         workers = {
-            (block.id, 0, block.row_count): min(self._owners[series])
+            (block.id, 0, block.row_count): self._choose_owner(series, block)
             for series, members in _find_series(blocks, locations).items()
             if self._owners.get(series)
             for block in members
@@ -72,14 +86,17 @@ class SeriesOwners:
         holders: dict[RowRange, list[str]],
         loads: Mapping[str, tuple[float, str]],
         locations: BlockLocations,
-    ) -> list[list[RowRange]]:
-        """Return the series among `blocks`, and limit the `holders` of known ones to the owners."""
-        groups = []
+    ) -> tuple[list[list[RowRange]], dict[RowRange, str]]:
+        """Return the series among `blocks`, and limit the `holders` of known ones to the owners.
+
+        Also return the owner of each file that restates a month, whose segment has that month.
+        """
+        groups, restated = [], {}
         for series, all_members in _find_series(blocks, locations).items():
             members = [block for block in all_members if (block.id, 0, block.row_count) in holders]
             ranges = [(block.id, 0, block.row_count) for block in members]
             names = holders[ranges[0]] if ranges else []
-            known = self._owners.get(series, ())
+            known = self._owners.get(series, {})
             if preferred := [
                 name
                 for name in names
@@ -88,9 +105,22 @@ class SeriesOwners:
                 <= _MAXIMUM_LOAD_RATIO * loads[names[0]][0] + len(ranges) * ranges[0][2]
             ]:
                 holders |= dict.fromkeys(ranges, preferred)
+            for block, rows in zip(members, ranges, strict=True) if known else ():
+                bit = _compute_month_bit(block.path)
+                if len(month_owners := [name for name in names if known.get(name, 0) & bit]) == 1:
+                    restated[rows] = month_owners[0]
             for positions in group_series([block.path for block in members]):
-                groups.append([ranges[position] for position in positions])
-        return groups
+                groups.append([ranges[x] for x in positions if ranges[x] not in restated])
+        return groups, restated
+
+    def _choose_owner(self, series: _Series, block: Block) -> str:
+        """Return the owner of the block's month, or else any owner of the series."""
+        months, bit = self._owners[series], _compute_month_bit(block.path)
+        return min(months, key=lambda name: (not months[name] & bit, name))
+
+
+def _compute_month_bit(path: str) -> int:
+    return 1 << count_months(path) % _MONTH_BIT_COUNT
 
 
 def _find_series(blocks: Iterable[Block], locations: BlockLocations) -> dict[_Series, list[Block]]:
