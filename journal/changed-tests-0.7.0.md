@@ -121,3 +121,11 @@ Holds are no longer part of results:
 
 - `worker/test_fault_isolation.py`: the test that required the failure of a task after a third kill is again `test_kills_do_not_fail_a_job_that_progresses_within_one_exchange`,
   with its former body and strict xfail mark. That failure breaks a promise. `test_task_ends_few_processes` still requires the limit for a task that makes no progress.
+
+## Full manifests
+
+- The client builds a full manifest from two responses. Three tests of retransmissions and progress reports, whose stub returns any JSON as a result, now ask for a compact one:
+  `test_truncated_response_is_requested_again`, `test_each_reason_of_a_delay_is_reported_once` and `test_progress_shows_each_phase`. Their assertions are the same.
+- `test_command_imports.py` allows `zstandard` for a command with `--output`, which imports it while its job runs.
+- `test_summary_does_not_transfer_the_blocks` also rejects a request for the list of blocks, since that is compressed and its search for a path could no longer fail.
+- `test_roles.py` and `test_token_limits.py` list the new route and its parameter.

@@ -100,7 +100,8 @@ def test_progress_shows_each_phase(tmp_path, capsys, monkeypatch, is_terminal):
     responses = iter([*statuses, (200, {})])
     monkeypatch.setattr(sys.stderr, "isatty", lambda: is_terminal)
     with run_stub(lambda *_: next(responses)) as stub:
-        assert wait_with_progress(Client(write_configuration(tmp_path, stub.url)), "7") == b"{}"
+        client = Client(write_configuration(tmp_path, stub.url))
+        assert wait_with_progress(client, "7", "compact") == b"{}"
     output, progress = capsys.readouterr()
     assert (output, progress.count("\n")) == ("", 0 if is_terminal else 2)
     assert "running: pilot, 0 of 2,000 rows" in progress

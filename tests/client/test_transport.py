@@ -163,7 +163,8 @@ def test_request_on_a_half_open_connection_is_repeated(tmp_path):
 def test_truncated_response_is_requested_again(tmp_path):
     responses = iter([b'HTTP/1.0 200 OK\r\nContent-Length: 99\r\n\r\n{"a"', b"", (200, {"a": 1})])
     with run_stub(lambda *_: next(responses)) as stub:
-        assert Client(write_configuration(tmp_path, stub.url)).wait("1") == b'{"a": 1}'
+        client = Client(write_configuration(tmp_path, stub.url))
+        assert client.wait("1", manifest="compact") == b'{"a": 1}'
 
 
 @pytest.mark.parametrize(
@@ -263,7 +264,8 @@ def test_each_reason_of_a_delay_is_reported_once(tmp_path):
     responses = iter([delayed, delayed, (202, {}), (200, {})])
     notices = []
     with run_stub(lambda *_: next(responses)) as stub:
-        Client(write_configuration(tmp_path, stub.url), on_notice=notices.append).wait("7")
+        client = Client(write_configuration(tmp_path, stub.url), on_notice=notices.append)
+        client.wait("7", manifest="compact")
     assert notices == ["Job 7 is delayed (unreachable_blocks): w1 is missing"]
 
 

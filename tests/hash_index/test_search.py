@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from fewround import mapped_arrays
+from fewround.hash_index import runs
 from fewround.hash_index.index import HashIndex
 from fewround.hash_index.runs import list_entries
 from fewround.hash_index.search import KeptHashSearch
@@ -19,7 +20,8 @@ MAXIMUM_HASH = HASH_LIMIT - 1
 
 
 @pytest.mark.parametrize("low_bit_count", [2, 12, 62])
-def test_entries_are_in_stable_order_when_hashes_share_their_first_bits(low_bit_count):
+def test_entries_are_in_stable_order_when_hashes_share_their_first_bits(monkeypatch, low_bit_count):
+    monkeypatch.setattr(runs, "_SORTED_PART_SIZE", 2**10 if low_bit_count < 12 else 2**13)
     generator = np.random.default_rng(low_bit_count)
     hashes = generator.integers(2, size=70_000) << 62 | generator.integers(
         2**low_bit_count, size=70_000

@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 import fewround
 from fewround.protocol.commit import Change, CommitOutcome
-from fewround.results.checksums import add_checksum, has_wrong_checksum
+from fewround.protocol.results import Coverage
+from fewround.results.checksums import _NormalizedCoverage, add_checksum, has_wrong_checksum
 from tests.support.fits import create_policies
 
 
@@ -30,6 +31,11 @@ def test_checksum_covers_the_decimal_value(result, original, rewritten, is_edite
     assert (
         has_wrong_checksum(replace(saved, design=result.design | {"value": rewritten})) == is_edited
     )
+
+
+def test_checksum_has_each_field_of_a_contribution_that_both_forms_have():
+    expected = sorted(set(Coverage.__struct_fields__) - {"row_count", "digest"})
+    assert list(_NormalizedCoverage.__struct_fields__) == expected
 
 
 def test_checksum_ignores_the_sign_of_a_zero_covariance(result):

@@ -33,6 +33,7 @@ if TYPE_CHECKING:
     from typing import Any
 
     from fewround.client.fit import Fit
+    from fewround.protocol.manifest_parts import BlockList
     from fewround.protocol.results import FitResult, ManifestForm
 
 Document = dict[str, "Any"]
@@ -48,6 +49,8 @@ class Client(DatasetMethods, HistoryMethods, ModelMethods, PlacementMethods):
     `on_notice` receives the reason of each wait; by default it is logged as a warning.
     Jobs with one `name` share one client's part of a busy cluster; the default name is random.
     """
+
+    _block_list: BlockList | None = None  # that of the last full manifest
 
     def fit(
         self, dataset: str, formula: str, *, manifest: ManifestForm = "full", **settings: Any
@@ -116,7 +119,7 @@ class Client(DatasetMethods, HistoryMethods, ModelMethods, PlacementMethods):
         """Wait for a submitted fit. Raise `RefusalError` or `RateChangeError`, as `fit` does."""
         from fewround.client.fit import decode_accepted_fit
 
-        return decode_accepted_fit(self.wait(job_id, manifest=manifest))
+        return decode_accepted_fit(*self._download_result(job_id, None, manifest))
 
     def evaluate(
         self,
@@ -242,7 +245,7 @@ class Client(DatasetMethods, HistoryMethods, ModelMethods, PlacementMethods):
 
         if isinstance(fit, str):
             fit = Fit(require_complete_result(self.wait(fit, manifest="compact")))
-        return fit.result
+        return fit.received_result
 
     def render_report(self, job_id: str) -> str:
         """Return the HTML page of a complete fit or of a refused job: `RefusalError.job_id`."""
@@ -283,10 +286,42 @@ class Client(DatasetMethods, HistoryMethods, ModelMethods, PlacementMethods):
 
         A "compact" `manifest` lists only the blocks that a refit read.
         """
+        content, expand = self._download_result(job_id, on_status, manifest)
+        return expand(content) if expand else content
+
+    def _download_result(
+        self, job_id: str, on_status: Callable[[Document], None] | None, manifest: ManifestForm
+    ) -> tuple[bytes, Callable[[bytes], bytes] | None]:
+        """Return a result, and if it is not in the form `manifest`, the function that expands it.
+
+        The blocks of a full manifest are downloaded while the workers compute.
+        """
         check_manifest_form(manifest)
+        if manifest == "compact":
+            return self._poll_result(job_id, on_status, "compact"), None
+        from fewround.client.split_results import decode_split_result
+
+        blocks = self._download_blocks(job_id)
+        content = self._poll_result(job_id, on_status, "split")
+        return decode_split_result(content, blocks, lambda: self._download_blocks(job_id))
+
+    def _download_blocks(self, job_id: str) -> BlockList:
+        from fewround.client.split_results import decode_block_list
+
+        known = self._block_list
+        query = f"?known_digest={known.digest}" if known else ""
+        path = f"/v1/jobs/{quote_segment(job_id)}/blocks{query}"
+        blocks = decode_block_list(self._transport.send_request("GET", path)[1])
+        if known and blocks.digest in ("", known.digest):
+            return known
+        self._block_list = blocks
+        return blocks
+
+    def _poll_result(
+        self, job_id: str, on_status: Callable[[Document], None] | None, form: str
+    ) -> bytes:
         seconds = POLL_SECONDS if on_status else _QUIET_POLL_SECONDS
-        path = f"/v1/jobs/{quote_segment(job_id)}/result?wait={seconds}"
-        path += "&manifest=compact" if manifest == "compact" else ""
+        path = f"/v1/jobs/{quote_segment(job_id)}/result?wait={seconds}&manifest={form}"
         reported_reason = None
         while True:
             status_code, content = self._transport.send_request("GET", path)
@@ -329,7 +364,11 @@ class Client(DatasetMethods, HistoryMethods, ModelMethods, PlacementMethods):
 
 def find_dataset(client: Client, fit: Fit | str) -> str:
     """Return the name of the dataset of a fit or a job id."""
-    return client.get_job(fit)["dataset"] if isinstance(fit, str) else fit.result.manifest.dataset
+    return (
+        client.get_job(fit)["dataset"]
+        if isinstance(fit, str)
+        else fit.received_result.manifest.dataset
+    )
 
 
 def check_manifest_form(manifest: str) -> None:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -44,7 +44,9 @@ class Fit:
 
     def __init__(self, document: bytes | Document, source: str = "The result") -> None:
         self._content = document if isinstance(document, bytes) else encode_json(document)
-        self.result = result = decode_result(self._content, FitResult, source)
+        self._expand: Callable[[bytes], bytes] | None = None  # from compact to full
+        # `result`, whose manifest may be compact until that property is read.
+        self.received_result = result = decode_result(self._content, FitResult, source)
         self.job_id = result.job_id
         self.nobs = result.row_count
         self.df_resid = result.residual_degrees_of_freedom
@@ -59,7 +61,7 @@ class Fit:
         self.bic = result.bic
 
     def __repr__(self) -> str:
-        return f"<Fit {self.job_id}: {self.result.model.formula}>"
+        return f"<Fit {self.job_id}: {self.received_result.model.formula}>"
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Fit:
@@ -70,13 +72,20 @@ class Fit:
         write_atomically(path, encode_json(self.document))
 
     @cached_property
+    def result(self) -> FitResult:
+        if self._expand:
+            full = decode_result(self._expand(self._content), FitResult)
+            self.received_result.manifest = full.manifest
+        return self.received_result
+
+    @cached_property
     def _verified_result(self) -> FitResult:
-        return require_verified_fit(self.result)
+        return require_verified_fit(self.received_result)
 
     @cached_property
     def document(self) -> Document:
         """The whole result, with any fields that `result` does not have."""
-        return decode_json(self._content, Document)
+        return decode_json(self._expand(self._content) if self._expand else self._content, Document)
 
     @property
     def params(self) -> pd.Series[float]:
@@ -126,12 +135,14 @@ class Fit:
         """Return the covariance of the coefficients, without those of wide factors."""
         import pandas as pd
 
-        names = self.params.index[: self.result.dense_coefficient_count]
-        return pd.DataFrame(self.result.covariance, index=names, columns=names, dtype=float)
+        names = self.params.index[: self.received_result.dense_coefficient_count]
+        return pd.DataFrame(
+            self.received_result.covariance, index=names, columns=names, dtype=float
+        )
 
     def summary(self) -> Summary:
         """Return the text that `fewround fit` prints."""
-        return Summary(format_fit(self.result))
+        return Summary(format_fit(self.received_result))
 
     def predict(
         self, frame: Any, *, column_types: Mapping[str, str] | None = None
@@ -209,9 +220,8 @@ class Fit:
         """Return what changed from this fit to `second`, as `fewround compare --json` prints."""
         from fewround.results.comparison import compare_fits
 
-        return Comparison(
-            msgspec.to_builtins(compare_fits(self._verified_result, second._verified_result))
-        )
+        results = (require_verified_fit(fit.result) for fit in (self, second))
+        return Comparison(msgspec.to_builtins(compare_fits(*results)))
 
     def verify(self, recomputation: Document | None = None) -> list[str]:
         """Return the problems that `fewround verify` finds: none for an intact result.
@@ -263,14 +273,18 @@ def require_accepted_result(content: bytes) -> bytes:
     return content
 
 
-def decode_accepted_fit(content: bytes) -> Fit:
-    """Return `Fit(require_accepted_result(content))`, in half of the passes over `content`."""
+def decode_accepted_fit(content: bytes, expand: Callable[[bytes], bytes] | None = None) -> Fit:
+    """Return `Fit(require_accepted_result(expand(content)))`.
+
+    It calls `expand` only when its manifest is read, which takes time for each block.
+    """
     try:
         fit = Fit(content)
     except ClientError:
         fit = None  # so that a refusal's traceback does not show this error
-    if fit is None or describe_broken_limits(fit.job_id, fit.result.changes):
-        return Fit(require_accepted_result(content))
+    if fit is None or describe_broken_limits(fit.job_id, fit.received_result.changes):
+        return Fit(require_accepted_result(expand(content) if expand else content))
+    fit._expand = expand
     return fit
 
 

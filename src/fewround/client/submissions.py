@@ -37,7 +37,7 @@ def encode_fit_reference(fit: Fit | FitResult | str | None) -> Document | str | 
     from fewround.protocol.results import FitResult
     from fewround.protocol.saved_fits import extract_saved_fit
 
-    result = require_verified_fit(fit if isinstance(fit, FitResult) else fit.result)
+    result = require_verified_fit(fit if isinstance(fit, FitResult) else fit.received_result)
     document: Document = msgspec.to_builtins(extract_saved_fit(result))
     return document
 

@@ -12,12 +12,10 @@ from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER, Submitter
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.manifests.assignments import Assignment, decode_entry, find_checkpoint
 from fewround.coordinator.manifests.block_lists import BlockLists
-from fewround.coordinator.manifests.compact import convert_to_compact
-from fewround.coordinator.manifests.full import expand_result, insert_blocks
 from fewround.errors import RefusalError, abbreviate_names, suggest_match
 from fewround.protocol.api import AnySubmission, JobStatus
 from fewround.protocol.job_kinds import JOB_KINDS, list_fit_references
-from fewround.protocol.results import FitResult, ManifestForm
+from fewround.protocol.results import FitResult
 from fewround.protocol.saved_fits import SavedFit, extract_saved_fit
 from fewround.protocol.specification import ModelSpecification, list_component_jobs
 from fewround.results.checksums import CHECKSUM_PROBLEM, has_wrong_checksum
@@ -131,36 +129,27 @@ async def load_fit(repository: Repository, job_id: str) -> SavedFit:
     return extract_saved_fit(msgspec.json.decode(content, type=FitResult))
 
 
-async def render_result(
-    repository: Repository, job: JobStatus, saved: bytes, manifest: ManifestForm, lists: BlockLists
-) -> bytes:
-    """Return a complete job's document in a form other than the one in which it is `saved`."""
-    snapshot = await repository.load_snapshot(job.dataset, job.snapshot)
-    if not job.assignment_log:
-        content = await asyncio.to_thread(insert_blocks, saved, snapshot, lists)
-        return (
-            content if manifest == "full" else await asyncio.to_thread(convert_to_compact, content)
-        )
+async def load_assignments(
+    repository: Repository, job: JobStatus, lists: BlockLists
+) -> dict[int, Assignment]:
+    """Return the assignment at each of the complete job's `assignment_indices`."""
     try:
         encoded = await repository.load_assignments(job)
     except KeyError:
         raise ApiError("not_found", f"Job {job.job_id} was deleted.") from None
     entries, logs = list(map(decode_entry, encoded)), {}
-    for index in set(job.assignment_indices):
+    for index in sorted(set(job.assignment_indices)):
         log = entries[: index + 1]
         first_id = log[find_checkpoint(log)].checkpoint_snapshot or ""
         logs[index] = log, await repository.load_snapshot(job.dataset, first_id)
 
-    def expand_document() -> bytes:
-        assignments = {
+    def replay_logs() -> dict[int, Assignment]:
+        return {
             index: Assignment(log, lists.list_checkpoint_ids(first))
             for index, (log, first) in logs.items()
         }
-        return expand_result(
-            saved, snapshot, [assignments[x] for x in job.assignment_indices], lists
-        )
 
-    return await asyncio.to_thread(expand_document)
+    return await asyncio.to_thread(replay_logs)
 
 
 async def load_saved_result(repository: Repository, job_id: str) -> bytes:

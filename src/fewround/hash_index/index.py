@@ -109,7 +109,7 @@ class HashIndex:
         return merge_entries(reversed(list(self.iterate_entries(hashes, limit))))
 
     def iterate_entries(self, hashes: Hashes, limit: int) -> Iterator[Entries]:
-        """Yield the entries of `find_entries` in each run, from the newest."""
+        """Yield the entries of `find_entries` in each run, from the newest, for any `hashes`."""
         if not len(hashes):
             return
         remaining, masks = np.full(len(hashes), limit), compute_filter_masks(hashes)

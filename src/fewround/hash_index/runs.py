@@ -3,7 +3,7 @@
 import secrets
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, pairwise
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -35,6 +35,7 @@ BLOCK_RECORD = np.dtype(
 ARRAY_TYPES: tuple[Any, ...] = ("u8", "u1", "i4", "u8", "u1", "i4", BLOCK_RECORD, "i8", "u8")
 _ENTRIES_PER_FILTER_WORD = 4  # fewer than 1% of absent hashes then pass the filter
 _PARTITION_SIZE = 2**20  # entries that are sorted at once
+_SORTED_PART_SIZE = 2**17
 _CHUNK_SIZE = 2**15  # hashes whose temporary arrays fit in a core's cache
 
 
@@ -246,31 +247,47 @@ def _number_blocks(sizes: list[int]) -> NDArray[np.int32]:
 
 
 def _sort_entries(entries: Entries) -> Entries:
-    """Equal hashes keep their order.
+    """Equal hashes keep their order. Many are first divided into parts that fit in the cache."""
+    if (bit_count := min((len(entries.hashes) // _SORTED_PART_SIZE).bit_length(), 8)) < 3:
+        return _sort_part(entries)
+    shift = np.uint64(max(int(entries.hashes.max()).bit_length() - bit_count, 0))
+    digits = np.empty(len(entries.hashes), np.uint8)
+    np.right_shift(entries.hashes, shift, out=digits, casting="unsafe")
+    order = np.argsort(digits, kind="stable")
+    entries = entries.select(order)
+    starts = digits.take(order).searchsorted(np.arange(2**bit_count, dtype=np.uint8)).tolist()
+    for part in (entries.select(slice(*bounds)) for bounds in pairwise([*starts, None])):
+        part.hashes[:], part.counts[:], part.blocks[:] = _sort_part(part)
+    return entries
 
-    A key has the first bits of a hash, and then its index. `np.argsort` is several times slower.
-    """
+
+def _sort_part(entries: Entries) -> Entries:
+    """`np.argsort` of whole hashes takes three times as long."""
     if len(hashes := entries.hashes) < 2:
         return entries
-    index_bits = np.uint64((len(hashes) - 1).bit_length())
-    index_mask = (np.uint64(1) << index_bits) - np.uint64(1)
-    keys = hashes << np.uint64(64 - max(int(hashes.max()).bit_length(), 1))
-    for chunk in _iterate_chunks(len(keys)):
-        part = keys[chunk]
-        part &= ~index_mask
-        part |= np.arange(chunk.start, chunk.start + len(part), dtype=np.uint64)
-    keys.sort()
-    keys &= index_mask
-    order = keys.view(np.int64)
+    shift = np.uint64(max(int(hashes.max()).bit_length() - 32, 0))
+    order = _order_by_digit(hashes, shift)
+    order = order.take(_order_by_digit(hashes, shift + np.uint64(16), order))
     ordered = hashes.take(order)
-    if (is_inverted := ordered[1:] < ordered[:-1]).any():  # their first bits are equal
-        shift = np.uint64(int(hashes.max()).bit_length() + int(index_bits) - 64)
+    if (is_inverted := ordered[1:] < ordered[:-1]).any():  # their first 32 bits are equal
         firsts = np.unique(ordered[1:][is_inverted] >> shift) << shift
         starts, stops = (ordered.searchsorted(x) for x in (firsts, firsts + (1 << shift)))
         ties = expand_ranges(starts, stops - starts)
         sources = ties[np.argsort(ordered[ties], kind="stable")]
         order[ties], ordered[ties] = order[sources], ordered[sources]
     return Entries(ordered, entries.counts.take(order), entries.blocks.take(order))
+
+
+def group_hashes(hashes: Hashes, maximum_hash: int) -> Hashes:
+    """Return `hashes` in the order of their first 16 bits, so that a search reads in order."""
+    return hashes.take(_order_by_digit(hashes, np.uint64(max(maximum_hash.bit_length() - 16, 0))))
+
+
+def _order_by_digit(hashes: Hashes, shift: np.uint64, order: Indices | None = None) -> Indices:
+    """Return the stable order of the 16 bits above `shift`, for which NumPy has a radix sort."""
+    digits = np.empty(len(hashes), np.uint16)
+    np.right_shift(hashes, shift, out=digits, casting="unsafe")
+    return np.argsort(digits if order is None else digits.take(order), kind="stable")
 
 
 def locate_values(

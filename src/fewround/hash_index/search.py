@@ -8,6 +8,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from fewround.hash_index.index import MAXIMUM_COPIES, HashIndex
+from fewround.hash_index.runs import group_hashes
 from fewround.mapped_arrays import ReadSession
 from fewround.protocol.hash_samples import Hashes, HashSample
 
@@ -33,6 +34,7 @@ class KeptHashSearch:
         """Search the `samples` that no earlier call had. The first call also verifies the index."""
         if not (committed := self._committed).runs:
             return
+        maximum_hash = committed.maximum_hash
         with self._lock, self.session.verify_on_exit():
             if self._is_kept is None:
                 is_kept = np.ones(committed.block_count, np.bool_)
@@ -42,11 +44,10 @@ class KeptHashSearch:
                 xxhash.xxh3_128_intdigest(x.packed_hashes): x.packed_hashes for x in samples
             }
             digests = contents.keys() - self._searched_digests
-            hashes = np.sort(np.frombuffer(b"".join(map(contents.__getitem__, digests)), "<u8"))
-            hashes = hashes[: hashes.searchsorted(np.uint64(committed.maximum_hash), "right")]
+            hashes = np.frombuffer(b"".join(map(contents.__getitem__, digests)), "<u8")
+            hashes = group_hashes(hashes[hashes <= maximum_hash], maximum_hash)
             for start in range(0, len(hashes), _MAXIMUM_BATCH_SIZE):
                 batch = hashes[start : start + _MAXIMUM_BATCH_SIZE]
-                distinct = batch[np.r_[True, batch[1:] != batch[:-1]]]
-                for entries in committed.iterate_entries(distinct, MAXIMUM_COPIES):
+                for entries in committed.iterate_entries(batch, MAXIMUM_COPIES):
                     self._found.append(entries.hashes[self._is_kept[entries.blocks]])
             self._searched_digests |= digests

@@ -6,13 +6,15 @@ from decimal import Decimal
 from typing import Any
 
 import msgspec
+from msgspec import Struct
 from msgspec.structs import replace
 
-from fewround.protocol.results import Result, ResultType, encode_json
+from fewround.protocol.results import Coverage, Result, ResultType, encode_json
 from fewround.results.manifests import compute_row_digest
 
 CHECKSUM_PROBLEM = "The content does not match `checksum`, so it was edited or damaged."
 _NULL_FIELD = re.compile(rb',"\w+":null')  # no JSON string can contain it
+_UNCHANGED_TYPES = frozenset({str, int, bool})
 
 
 def add_checksum(result: ResultType) -> ResultType:
@@ -45,6 +47,9 @@ def _compute_checksum(result: Result) -> str:
     if commit := result.commit:
         fields["commit"] = replace(commit, changes=[])
     normalized = _normalize_value(msgspec.to_builtins(fields))
+    for key in ("exchanges", "rounds"):
+        for entry, item in zip(getattr(manifest, key), normalized["manifest"][key], strict=True):
+            item["contributions"] = list(map(_normalize_coverage, entry.contributions or ()))
     if commit:  # up to 50,000 changes, which have no float and whose first key is never null
         text = msgspec.json.encode(commit.changes, order="sorted")
         normalized["commit"]["changes"] = msgspec.Raw(_NULL_FIELD.sub(b"", text))
@@ -52,23 +57,37 @@ def _compute_checksum(result: Result) -> str:
     return hashlib.sha256(content).hexdigest()
 
 
+class _NormalizedCoverage(Struct, kw_only=True, omit_defaults=True, gc=False):
+    """What `_normalize_value` would return for a `Coverage` without its rows, but faster."""
+
+    blocks: tuple[()]
+    ranges: tuple[()]
+    seconds: float | None = None
+    token: str
+    worker: str
+
+
+def _normalize_coverage(item: Coverage) -> _NormalizedCoverage:
+    seconds = _normalize_value(item.seconds)
+    return _NormalizedCoverage(
+        blocks=(), ranges=(), seconds=seconds, token=item.token, worker=item.worker
+    )
+
+
 def _remove_block_indices(entry: Any) -> Any:
-    contributions = [
-        replace(item, blocks=[], ranges=[], row_count=None, digest=None)
-        for item in entry.contributions or ()
-    ]
-    return replace(entry, contributions=contributions, read_blocks=None)
+    return replace(entry, contributions=[], read_blocks=None)
 
 
 def _normalize_value(value: Any) -> Any:
     """Ignore key order, `1.0` against `1`, and null fields, which a later release may add."""
-    if isinstance(value, float):  # the commonest type first
-        # The integer is the value of its JSON text, unlike `int(1e23)`.
-        return int(Decimal(repr(value))) if value.is_integer() else value
-    if isinstance(value, str):
-        return value
-    if isinstance(value, dict):
-        return {key: _normalize_value(x) for key, x in sorted(value.items()) if x is not None}
-    if isinstance(value, list | tuple):
-        return list(map(_normalize_value, value))
+    if (kind := type(value)) is dict:
+        return {
+            key: x if type(x) in _UNCHANGED_TYPES else _normalize_value(x)
+            for key in sorted(value)
+            if (x := value[key]) is not None
+        }
+    if kind is list or kind is tuple:
+        return [x if type(x) in _UNCHANGED_TYPES else _normalize_value(x) for x in value]
+    if isinstance(value, float) and value.is_integer():
+        return int(Decimal(repr(value)))  # the value of its JSON text, unlike `int(1e23)`
     return value

@@ -60,6 +60,7 @@ EXPECTED_ROLES = {
     "GET /v1/jobs": "read",
     "GET /v1/jobs/{job_id}": "read",
     "GET /v1/jobs/{job_id}/result": "read",
+    "GET /v1/jobs/{job_id}/blocks": "read",
     "GET /v1/jobs/{job_id}/report": "read",
     "GET /v1/jobs/{job_id}/tables": "read",
     "GET /v1/jobs/{job_id}/export": "read",

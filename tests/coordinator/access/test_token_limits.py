@@ -124,7 +124,7 @@ def test_every_query_parameter_is_a_checked_job_or_names_nothing():
     names = {name for route in ROUTES for name in route.query} - set(JOB_PARAMETERS)
     snapshots = {"snapshot", "parent", "from", "to"}  # of the path's dataset
     settings = {"wait", "limit", "manifest", "if_silent", "allow_loss", "per_value"}
-    settings |= {"known_revision", "match", "order"}
+    settings |= {"known_revision", "known_digest", "match", "order"}
     settings |= {"format", "table", "column", "round", "base"}
     assert names == snapshots | settings
 

@@ -5,11 +5,12 @@ import random
 from collections import defaultdict
 from itertools import pairwise
 
+import msgspec
 import pytest
 
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.errors import JobFailedError
-from fewround.coordinator.manifests import block_lists, full
+from fewround.coordinator.manifests import block_lists
 from fewround.coordinator.manifests.assignments import (
     Assignment,
     LogHead,
@@ -19,9 +20,11 @@ from fewround.coordinator.manifests.assignments import (
 )
 from fewround.coordinator.manifests.block_lists import BlockLists
 from fewround.coordinator.manifests.compact import convert_to_compact, create_saved_result
-from fewround.coordinator.manifests.full import expand_result
+from fewround.coordinator.manifests.full import create_expansion
 from fewround.protocol.datasets import Block, Snapshot
+from fewround.protocol.manifest_parts import BlockList
 from fewround.protocol.results import Manifest, Result, create_manifest
+from fewround.results.full_manifests import expand_result
 from tests.support import manifests
 from tests.support.manifests import create_round_record
 
@@ -81,6 +84,17 @@ def store_result(records, snapshot, head):
     return create_saved_result(Result(manifest=manifest), records, snapshot, head)
 
 
+def expand_stored_result(stored, snapshot, log, dataset, lists):
+    listed, assignments = lists.load_blocks(snapshot), {}
+    for index in stored.indices:
+        entries = log[: index + 1]
+        first = dataset.snapshots[entries[find_checkpoint(entries)].checkpoint_snapshot]
+        assignments[index] = Assignment(entries, lists.list_checkpoint_ids(first))
+    expansion = create_expansion(stored.content, listed, assignments, stored.indices)
+    blocks = msgspec.json.decode(listed.content, type=BlockList)
+    return expand_result(stored.content, expansion, blocks)
+
+
 def list_covered_ranges(manifest, contribution):
     blocks = manifest["blocks"]
     whole = [(index, 0, blocks[index]["row_count"]) for index in contribution["blocks"]]
@@ -92,8 +106,8 @@ def test_full_manifest_has_the_reported_coverage(monkeypatch, seed):
     generator, lists = random.Random(seed), BlockLists()
     if seed % 4 == 3:  # as for a snapshot that is too large to be cached
         monkeypatch.setattr(block_lists, "_BATCH_SIZE", 7)
-        for module in (block_lists, full):
-            monkeypatch.setattr(module, "CACHED_BLOCK_COUNT", 0)
+        monkeypatch.setattr(block_lists, "_CACHED_BYTES", 0)
+        lists = BlockLists()
     # Ids of 60 bits have equal first halves, which the faster sort cannot order.
     dataset = Dataset(generator, generator.choice([20, 300]), generator.choice([60, 128]))
     head, log, kinds = LogHead(), [], set()
@@ -115,17 +129,8 @@ def test_full_manifest_has_the_reported_coverage(monkeypatch, seed):
         assert list(stored.entries) == list(range(len(log), head.index + 1))
         log += map(decode_entry, stored.entries.values())
         kinds.update(entry.checkpoint_snapshot is None for entry in log)
-        assignments = [
-            Assignment(
-                entries,
-                lists.list_checkpoint_ids(
-                    dataset.snapshots[entries[find_checkpoint(entries)].checkpoint_snapshot]
-                ),
-            )
-            for entries in (log[: index + 1] for index in stored.indices)
-        ]
-        content = expand_result(stored.content, snapshot, assignments, lists)
-        assert content == expand_result(stored.content, snapshot, assignments, BlockLists())
+        content = expand_stored_result(stored, snapshot, log, dataset, lists)
+        assert content == expand_stored_result(stored, snapshot, log, dataset, BlockLists())
         manifest = json.loads(content)["manifest"]
 
         ordered = sorted(dataset.blocks.values(), key=lambda block: block.path)

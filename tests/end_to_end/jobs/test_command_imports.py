@@ -94,6 +94,8 @@ def test_command_imports_no_slow_module(cluster, tmp_path, words):
     modules -= preloaded
     if words[0] == "refit":  # the checksum of its file covers the digest of the blocks
         modules = {x for x in modules if not x.startswith("xxhash")}
+    if "--output" in words:  # it builds the full manifest, and imports this while the job runs
+        modules = {x for x in modules if not x.startswith("zstandard")}
     packages = {name.partition(".")[0] for name in modules}
     assert packages - sys.stdlib_module_names <= {"fewround", "msgspec"}
     assert packages.isdisjoint(SLOW_STANDARD_MODULES)

@@ -1,11 +1,12 @@
 """Compact and full manifests on a real cluster, and their readers."""
 
 import json
+import pickle
 from copy import deepcopy
 
 import pytest
 
-from fewround import Fit
+from fewround import Client, Fit
 from fewround.cli import main
 from fewround.client.transport import Transport
 from tests.support.fits import create_policies
@@ -59,18 +60,53 @@ def test_refit_says_why_it_read_all_rows(cluster, nights):
     assert expected in cluster.client.refit(fit, manifest="compact").summary()
 
 
-def test_summary_does_not_transfer_the_blocks(cluster, nights, monkeypatch):
+@pytest.fixture
+def responses(monkeypatch):
+    """The path and the body of the response of each request."""
     responses, send_request = [], Transport.send_request
 
-    def record_response(*arguments):
-        responses.append(send_request(*arguments))
-        return responses[-1]
+    def record_response(transport, method, path, *arguments):
+        status_code, content = send_request(transport, method, path, *arguments)
+        responses.append((path, content))
+        return status_code, content
 
     monkeypatch.setattr(Transport, "send_request", record_response)
+    return responses
+
+
+def test_summary_does_not_transfer_the_blocks(cluster, nights, responses):
     job_id = Fit.load(nights[2]).job_id
     for words in (["show", job_id], ["refit", job_id], ["evaluate", job_id], ["tables", job_id]):
         assert main.run_command([*words, "--config", str(cluster.configuration_path)]) == 0
-    assert not any(b"a.parquet" in content for _, content in responses)
+    assert not any(b"a.parquet" in content or "/blocks" in path for path, content in responses)
+
+
+def test_client_builds_the_bytes_of_the_leader_and_downloads_each_list_once(
+    cluster, nights, responses
+):
+    client, job_ids = Client(cluster.configuration_path), [Fit.load(x).job_id for x in nights]
+    contents = list(map(client.wait, job_ids))
+    lists = [json.loads(content) for path, content in responses if "/blocks" in path]
+    assert [len(item["chunks"]) for item in lists] == [1, 0, 1]
+    paths = [f"/v1/jobs/{job_id}/result" for job_id in job_ids]
+    assert contents == [client._transport.send_request("GET", path)[1] for path in paths]
+
+
+def test_fit_expands_its_manifest_on_first_use_and_without_a_cluster(
+    cluster, nights, responses, tmp_path
+):
+    job_id = Fit.load(nights[2]).job_id
+    expected, fit = Fit(cluster.client.wait(job_id)), cluster.client.get_fit(job_id)
+    responses.clear()
+    assert fit.summary() == expected.summary()
+    assert fit.params.equals(expected.params)
+    assert fit.received_result.manifest.is_compact
+    fit = pickle.loads(pickle.dumps(fit))
+    assert fit.compare(expected) == expected.compare(expected)
+    assert (fit.result, fit.document, fit.verify()) == (expected.result, expected.document, [])
+    fit.save(tmp_path / "fit.json")
+    assert Fit.load(tmp_path / "fit.json").document == expected.document
+    assert not responses
 
 
 def test_readers_accept_a_compact_result(cluster, nights, tmp_path):

@@ -47,7 +47,8 @@ from fewround.store.repository import Repository
 
 # Entries of a dry run's proposal. Encoding more would block the leader's event loop.
 _MAXIMUM_PROPOSAL_SIZE = 300_000
-_TASK_SENDING_SECONDS = 0.15
+# Until a commit has sent its first tasks, another thread would delay them.
+_PLANNING_SECONDS, _PLANNING_SECONDS_PER_BLOCK = 0.15, 2e-5
 
 _Result = TypeVar("_Result")
 
@@ -170,7 +171,8 @@ async def commit_dataset(
             return outcome, check_partition_spellings(difference, change.schema)
         return outcome, []
 
-    async with _run_during_wait(examine_files) as examination:
+    delay_seconds = _PLANNING_SECONDS + _PLANNING_SECONDS_PER_BLOCK * len(difference.added)
+    async with _run_during_wait(examine_files, delay_seconds) as examination:
         if change and compare_rows and not comparison.obstacles:
             comparison = await compare_rows(difference, change)
     outcome, obstacles = await examination
@@ -476,14 +478,14 @@ def _check_resolved_parent(difference: Difference, has_new_types: bool = False) 
 
 @asynccontextmanager
 async def _run_during_wait(
-    function: Callable[[], _Result],
+    function: Callable[[], _Result], delay_seconds: float
 ) -> AsyncIterator[asyncio.Task[_Result]]:
-    """Call `function` in a thread, once the body has had time to send its tasks, or has ended."""
+    """Call `function` in a thread, after `delay_seconds` or once the body has ended."""
     has_ended = asyncio.Event()
 
     async def run_function() -> _Result:
         with suppress(TimeoutError):
-            await asyncio.wait_for(has_ended.wait(), _TASK_SENDING_SECONDS)
+            await asyncio.wait_for(has_ended.wait(), delay_seconds)
         return await asyncio.to_thread(function)
 
     task = asyncio.create_task(run_function())

@@ -36,7 +36,8 @@ class Query(Struct, forbid_unknown_fields=True):
 
     wait: Annotated[float, Meta(ge=0, le=3600)] = 0.0
     limit: Annotated[int, Meta(ge=0, le=10**9)] | None = None
-    manifest: ManifestForm = "full"
+    manifest: Literal[ManifestForm, "split"] = "full"
+    known_digest: str = ""
     if_silent: bool = False
     allow_loss: bool = False
     per_value: bool = False

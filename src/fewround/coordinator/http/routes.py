@@ -33,6 +33,7 @@ from fewround.protocol.api import (
 )
 from fewround.protocol.commit import CommitOutcome, DatasetDescription, MissingFiles
 from fewround.protocol.job_kinds import JOB_KINDS
+from fewround.protocol.manifest_parts import BlockList, SplitResult
 from fewround.protocol.responses import (
     DatasetList,
     EmptyResponse,
@@ -43,6 +44,7 @@ from fewround.protocol.responses import (
 from fewround.store.audit_lines import audit_write
 
 _RESULT_TYPES = (*(kind.result_type for kind in JOB_KINDS.values()), UnsuccessfulJob)
+_LISTING_DELAY_SECONDS = 0.1  # a job's first tasks are sent before its blocks are listed
 
 
 def create_client_routes() -> list[Route]:
@@ -76,9 +78,17 @@ def create_client_routes() -> list[Route]:
             "/v1/jobs/{job_id}/result",
             _get_result,
             "Get a job's result, or with 202 its status",
-            _RESULT_TYPES,
+            (*_RESULT_TYPES, SplitResult),
             query=("wait", "manifest"),
             other_responses={202: JobStatus},
+        ),
+        Route(
+            "GET",
+            "/v1/jobs/{job_id}/blocks",
+            _get_block_list,
+            "Get the blocks of a job's snapshot, for a split result",
+            BlockList,
+            query=("known_digest",),
         ),
         Route(
             "POST",
@@ -182,13 +192,22 @@ async def _get_job(request: web.Request, leader: Leader) -> web.Response:
 
 async def _get_result(request: web.Request, leader: Leader) -> web.Response:
     query = read_query(request)
-    if query.manifest == "full":
-        leader.jobs.prepare_full_manifest(request.match_info["job_id"])
     status = await leader.jobs.wait_for_job(request.match_info["job_id"], query.wait)
     if status.status not in FINAL_STATES:
         return create_json_response(status, web.HTTPAccepted.status_code)
-    load = partial(leader.jobs.load_result, status.job_id, query.manifest)
+    if query.manifest == "split":
+        load = partial(leader.jobs.load_split_result, status.job_id)
+    else:
+        load = partial(leader.jobs.load_result, status.job_id, query.manifest)
     return await create_result_response(leader, status.job_id, load)
+
+
+async def _get_block_list(request: web.Request, leader: Leader) -> web.Response:
+    job_id, known_digest = request.match_info["job_id"], read_query(request).known_digest
+    wait_for_tasks = partial(leader.jobs.wait_for_job, job_id, _LISTING_DELAY_SECONDS)
+    return create_json_response(
+        await leader.jobs.load_block_list(job_id, known_digest, wait_for_tasks)
+    )
 
 
 async def _cancel_job(request: web.Request, leader: Leader) -> web.Response:

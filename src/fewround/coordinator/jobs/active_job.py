@@ -34,7 +34,6 @@ class ActiveJob:
     execution: Execution | None = None
     store_problem: Reason | None = None
     commit_delay: Reason | None = None
-    has_full_reader: bool = False  # a client waits for its full manifest
     is_committing: bool = False
     commit: CommitOutcome | None = None
     # Of `JobService.start_early_job`: its snapshot, and its status once the store has it.

@@ -2,8 +2,11 @@
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import AbstractContextManager, suppress
 
+import msgspec
+from msgspec import Raw
 from msgspec.structs import replace
 
 from fewround.coordinator import catalog, metrics
@@ -13,17 +16,19 @@ from fewround.coordinator.errors import ApiError
 from fewround.coordinator.jobs.execution import Execution
 from fewround.coordinator.jobs.job_lock import JobLock
 from fewround.coordinator.manifests.assignments import LogHead, prepare_log
-from fewround.coordinator.manifests.block_lists import CACHED_BLOCK_COUNT, BlockLists
-from fewround.coordinator.manifests.compact import create_saved_result
+from fewround.coordinator.manifests.block_lists import BlockLists, ListedBlocks
+from fewround.coordinator.manifests.compact import convert_to_compact, create_saved_result
 from fewround.coordinator.manifests.documents import abbreviate_status
+from fewround.coordinator.manifests.full import create_expansion
 from fewround.coordinator.models import records
 from fewround.node import defer_cancellation
 from fewround.protocol.api import (
     FINAL_STATES,
     JobStatus,
 )
-from fewround.protocol.datasets import Snapshot
-from fewround.protocol.results import FitResult, ManifestForm, Result
+from fewround.protocol.manifest_parts import BlockList, Expansion, SplitResult
+from fewround.protocol.results import FitResult, ManifestForm, Result, encode_json
+from fewround.results.full_manifests import expand_result, insert_blocks
 from fewround.store.audit_lines import audit_write
 from fewround.store.interface import (
     ConflictError,
@@ -40,6 +45,7 @@ class JobResults:
         self._repository = repository
         self._driver = driver
         self._rendering_lock = JobLock()  # a full manifest can take hundreds of megabytes
+        self._expansion_lock = JobLock()  # it takes about 80 bytes for each block
         self._block_lists = BlockLists()
         self._assignment_lock = JobLock()
         self._assignment_logs: dict[str, tuple[str, LogHead]] = {}  # with its id, by dataset
@@ -82,22 +88,76 @@ class JobResults:
                 await metrics.record_failure(self._repository, status.dataset, cause)
 
     async def load_result(self, job_id: str, manifest: ManifestForm = "full") -> bytes:
+        status, saved = await self._load_saved_result(job_id)
+        if status.status != "complete" or (manifest == "compact" and status.assignment_log):
+            return saved
+        listed = await self._list_blocks(status)
+        expansion = (
+            await self._create_expansion(status, saved, listed) if status.assignment_log else None
+        )
+
+        def render_document() -> bytes:
+            blocks = msgspec.json.decode(listed.content, type=BlockList)
+            if expansion:
+                return expand_result(saved, expansion, blocks)
+            content = insert_blocks(saved, blocks, listed.block_count)
+            return content if manifest == "full" else convert_to_compact(content)
+
+        async with self._rendering_lock.acquire(status.kind):
+            return await defer_cancellation(asyncio.to_thread(render_document))
+
+    async def load_split_result(self, job_id: str) -> bytes:
+        """Return what a client needs for the full form, besides the job's `load_block_list`."""
+        status, saved = await self._load_saved_result(job_id)
+        if not (status.status == "complete" and status.assignment_log):
+            return encode_json(SplitResult(Raw(await self.load_result(job_id))))
+        expansion = await self._create_expansion(status, saved, await self._list_blocks(status))
+        return encode_json(SplitResult(Raw(saved), expansion))
+
+    async def load_block_list(
+        self, job_id: str, known_digest: str, wait_for_tasks: Callable[[], Awaitable[object]]
+    ) -> bytes | BlockList:
+        """Return the blocks of the job's snapshot, or only their digest if it is `known_digest`."""
+        status = catalog.get_job(self._repository, job_id)
+        dataset = self._repository.datasets.get(status.dataset)
+        has_snapshot = dataset is not None and status.snapshot in dataset.snapshots
+        if status.status != "complete" and (status.status in FINAL_STATES or not has_snapshot):
+            return BlockList()
+        snapshot = await self._repository.load_snapshot(status.dataset, status.snapshot)
+        if snapshot.digest == known_digest:
+            return BlockList(known_digest)
+        if not self._block_lists.find_blocks(snapshot):
+            await wait_for_tasks()
+        return (await self._list_blocks(status)).content
+
+    async def _load_saved_result(self, job_id: str) -> tuple[JobStatus, bytes]:
         status = catalog.get_job(self._repository, job_id)
         if status.status not in FINAL_STATES:
             raise ApiError("conflict", f"Job {job_id} has not finished.")
-        saved = await catalog.load_saved_result(self._repository, job_id)
-        if status.status != "complete" or (manifest == "compact" and status.assignment_log):
-            return saved
+        return status, await catalog.load_saved_result(self._repository, job_id)
+
+    async def _list_blocks(self, status: JobStatus) -> ListedBlocks:
+        snapshot = await self._repository.load_snapshot(status.dataset, status.snapshot)
+        if listed := self._block_lists.find_blocks(snapshot):
+            return listed
         async with self._rendering_lock.acquire(status.kind):
-            return await defer_cancellation(  # its thread uses `_block_lists`
-                catalog.render_result(self._repository, status, saved, manifest, self._block_lists)
+            return await defer_cancellation(
+                asyncio.to_thread(self._block_lists.load_blocks, snapshot)
             )
 
-    async def prepare_block_list(self, snapshot: Snapshot, kind: str) -> None:
-        """Compute the part of a full manifest that does not depend on the job's replies."""
-        if snapshot.block_count <= CACHED_BLOCK_COUNT:
-            async with self._rendering_lock.acquire(kind):
-                await defer_cancellation(asyncio.to_thread(self._block_lists.load_batch, snapshot))
+    async def _create_expansion(
+        self, status: JobStatus, saved: bytes, listed: ListedBlocks
+    ) -> Expansion:
+        async def run_steps() -> Expansion:
+            assignments = await catalog.load_assignments(
+                self._repository, status, self._block_lists
+            )
+            return await asyncio.to_thread(
+                create_expansion, saved, listed, assignments, status.assignment_indices
+            )
+
+        async with self._expansion_lock.acquire(status.kind):
+            return await defer_cancellation(run_steps())
 
     async def delete_job(self, status: JobStatus, submitter: Submitter, event: str) -> None:
         job_id = status.job_id

@@ -62,7 +62,6 @@ from fewround.store.interface import (
 from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
 
-_MANIFEST_DELAY_SECONDS = 0.1  # the job's first tasks are sent before its blocks are listed
 _SCAN_REUSE_SECONDS = 60.0  # for which the jobs of a run rely on the scan of its commit
 _RESUMPTION_POLL_SECONDS = 0.002
 _RESUMPTION_POLL_COUNT = 100  # it limits the wait for a job that commits or loads a snapshot
@@ -106,6 +105,8 @@ class JobService:
         self._submissions = JobSubmissions(repository, driver, run_commit, self._results, self)
         self.submit_job = self._submissions.submit_job
         self.load_result = self._results.load_result
+        self.load_split_result = self._results.load_split_result
+        self.load_block_list = self._results.load_block_list
         self.begin_assignment_log = self._results.begin_assignment_log
         self.prepare_assignment_log = self._results.prepare_assignment_log
 
@@ -210,21 +211,6 @@ class JobService:
             with suppress(TimeoutError):
                 await asyncio.wait_for(job.finished.wait(), timeout)
         return self.get_status(job_id)
-
-    def prepare_full_manifest(self, job_id: str) -> None:
-        """List the blocks of an unfinished job's snapshot while the workers compute."""
-
-        async def prepare_block_list(job: ActiveJob, kind: str) -> None:
-            while not job.finished.is_set():
-                await asyncio.sleep(_MANIFEST_DELAY_SECONDS)
-                if job.execution:
-                    return await self._results.prepare_block_list(job.execution.snapshot, kind)
-            return None
-
-        job, status = self.active.get(job_id), self._repository.jobs.get(job_id)
-        if job and status and not (job.has_full_reader or job.task.cancelling() or job.task.done()):
-            job.has_full_reader = True
-            self._create_task(prepare_block_list(job, status.kind))
 
     async def cancel_job(self, job_id: str, submitter: Submitter = UNNAMED_SUBMITTER) -> JobStatus:
         """Cancel the job unless it is final, and return its status."""

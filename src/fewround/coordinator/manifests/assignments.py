@@ -6,7 +6,6 @@ are listed in full. An entry names only the blocks with a new slot. It needs no 
 it is read with a snapshot.
 """
 
-from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import islice
@@ -16,13 +15,20 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from fewround.block_ids import ID_TYPE, Ids, convert_from_text, get_first_halves, sort_ids
+from fewround.block_ids import (
+    ID_TYPE,
+    Ids,
+    convert_from_text,
+    get_first_halves,
+    mark_equal,
+    sort_ids,
+)
 from fewround.coordinator.core.block_index import unpack_records
 from fewround.coordinator.core.parts import Part
 from fewround.protocol.datasets import Block, RowRange, Snapshot
+from fewround.protocol.manifest_parts import Slot as Slot
+from fewround.protocol.manifest_parts import assign_slots as assign_slots
 from fewround.protocol.packing import find_keys, hash_range
-
-Slot = tuple[str, int]
 
 _NUMBER_TYPE = np.dtype("<u4")
 # A checkpoint takes about 1.5 bytes a block, and a changed block 18.
@@ -67,16 +73,6 @@ class LogHead:
             found = part.keys[find_keys(part.keys, keys)[1]].tolist()
             owners |= dict.fromkeys(map(missing.__getitem__, found), slot)
         return owners
-
-
-def assign_slots(contributions: Sequence[tuple[str, int]]) -> list[Slot]:
-    """Return the slot of each contribution, given its worker and row count."""
-    counts, slots = Counter[str](), {}
-    for index in sorted(range(len(contributions)), key=lambda index: -contributions[index][1]):
-        worker = contributions[index][0]
-        slots[index] = worker, counts[worker]
-        counts[worker] += 1
-    return [slots[index] for index in range(len(contributions))]
 
 
 def append_difference(
@@ -171,7 +167,7 @@ class Assignment:
         # Sorted integers are searched ten times as fast as unordered strings.
         order, indices = np.argsort(halves := get_first_halves(ids)), np.empty(len(ids), np.intp)
         indices[order] = np.searchsorted(self._first_halves, halves[order], side="right") - 1
-        is_other = self._ids[indices] != ids
+        is_other = ~mark_equal(self._ids[indices], ids)
         indices[is_other] = np.searchsorted(self._ids, ids[is_other], side="right") - 1
         return self._slot_numbers[indices]
 
