@@ -9,7 +9,7 @@ from types import ModuleType
 
 # These commands only send requests, so imports and interpreter shutdown are most of their run time.
 # They must register no exit handler. journal/command-start-up.md has the gain of each setting.
-_REQUEST_COMMANDS = ("fit", "refit", "dataset")
+_REQUEST_COMMANDS = ("fit", "refit", "dataset", "run", "model")
 _ALLOCATIONS_PER_COLLECTION = 100_000  # more than all their imports allocate
 # They are imported for functions that a successful command does not call.
 _UNUSED_MODULES = (
@@ -45,7 +45,10 @@ def _reduce_import_time() -> None:
     gc.set_threshold(_ALLOCATIONS_PER_COLLECTION)
     for name in _UNUSED_MODULES:
         _defer_import(name)
-    _defer_import("platform", system=lambda: os.uname().sysname)  # all that `uuid` calls
+    # `uuid` and `zstandard` call only these. Numba runs on no other implementation.
+    _defer_import(
+        "platform", system=lambda: os.uname().sysname, python_implementation=lambda: "CPython"
+    )
     # argparse would search for translations of its messages, which Python does not ship.
     _defer_import("gettext", gettext=str, ngettext=lambda one, other, n: one if n == 1 else other)
     if sys.version_info < (3, 12):  # `datetime` defines its classes, and replaces them by these
