@@ -1,6 +1,7 @@
 """MessagePack encoding of typed values, with float64 arrays that are validated when decoded."""
 
 import math
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -12,6 +13,7 @@ from fewround.limits import MAXIMUM_MESSAGE_BYTES
 _ARRAY_DECODER = msgspec.msgpack.Decoder(tuple[tuple[int, ...], memoryview])
 _PLANES_DECODER = msgspec.msgpack.Decoder(tuple[tuple[int, ...], list[memoryview]])
 _ARRAY_EXTENSION, _COMPRESSED_EXTENSION = 1, 2
+EXTERNAL_EXTENSION = 3  # the location of an array outside the message; see `create_decoder`
 # From this size on, an array may travel as its eight byte planes, each compressed. Sums by level
 # have many zeros and short mantissas. The sums of a dense model of 250 parameters are smaller.
 _MINIMUM_COMPRESSED_BYTES = 2**18
@@ -82,6 +84,18 @@ def _check_array(_: Any, value: Any) -> Any:
 encode_value = msgspec.msgpack.Encoder(enc_hook=_encode_array).encode
 
 
-def create_decoder(value_type: Any) -> msgspec.msgpack.Decoder[Any]:
-    """Return a decoder that raises `ValueError` or `msgspec.DecodeError` on invalid input."""
-    return msgspec.msgpack.Decoder(value_type, ext_hook=_decode_array, dec_hook=_check_array)
+def create_decoder(
+    value_type: Any, read_external_array: Callable[[memoryview], Any] | None = None
+) -> msgspec.msgpack.Decoder[Any]:
+    """Return a decoder that raises `ValueError` or `msgspec.DecodeError` on invalid input.
+
+    `EXTERNAL_EXTENSION` is valid only with `read_external_array`, whose arrays are not validated.
+    """
+
+    def decode_extension(code: int, content: memoryview) -> Any:
+        if read_external_array and code == EXTERNAL_EXTENSION:
+            return read_external_array(content)
+        return _decode_array(code, content)
+
+    hook = decode_extension if read_external_array else _decode_array
+    return msgspec.msgpack.Decoder(value_type, ext_hook=hook, dec_hook=_check_array)

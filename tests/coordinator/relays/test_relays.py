@@ -73,9 +73,9 @@ def has_ended(process):
         return True
 
 
-def run_checked_fit(deployment):
-    document = deployment.client.fit("claims", FORMULA, exposure="exposure").document
-    assert_matches_pooled_fit(document, TABLE)
+def run_checked_fit(deployment, formula=FORMULA):
+    document = deployment.client.fit("claims", formula, exposure="exposure").document
+    assert_matches_pooled_fit(document, TABLE, formula)
     return document
 
 
@@ -89,6 +89,25 @@ def test_small_cluster_has_no_relay_and_relays_change_no_bit(deployment):
         read_rejection(deployment, "wrong")
     assert not list_relays(deployment)
     wait_until(lambda: all(map(has_ended, relays)))  # their coordinator was killed
+
+
+def count_shared_bytes(relay):
+    maps = relay.memory_maps()
+    return sum(item.rss for item in maps if "fewround-sums" in item.path)
+
+
+def test_sums_in_shared_memory_change_no_bit_and_their_space_is_reused(deployment):
+    formula = "claims ~ C(region) + C(age)"
+    relayed = run_checked_fit(deployment, formula)
+    byte_counts = list(map(count_shared_bytes, list_relays(deployment)))
+    assert all(byte_counts)
+    assert run_checked_fit(deployment, formula)["coefficients"] == relayed["coefficients"]
+    assert list(map(count_shared_bytes, list_relays(deployment))) == byte_counts
+    restart_coordinator(deployment, None)
+    direct = run_checked_fit(deployment, formula)
+    assert direct["coefficients"] == relayed["coefficients"]
+    sizes = [x["manifest"]["rounds"][-1]["bytes"] for x in (direct, relayed)]
+    assert sizes[0] == pytest.approx(sizes[1], abs=64)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])

@@ -37,7 +37,7 @@ class WorkerQueries:
         """Return whether `message` answers a query."""
         if isinstance(message, ScanReply) and message.scan_id < 0:
             query_id = message.scan_id
-        elif isinstance(message, Contribution | TaskFailure) and message.token.job_id == _JOB_ID:
+        elif isinstance(message, (Contribution, TaskFailure)) and message.token.job_id == _JOB_ID:
             query_id = message.token.exchange_index
         else:
             return False

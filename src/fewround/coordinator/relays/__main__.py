@@ -23,6 +23,7 @@ from fewround.coordinator.relays.records import (
     ConnectionClosed,
     ConnectionOpened,
     CoordinatorRecord,
+    DecodedReply,
     Handshake,
     HeldReply,
     Multicast,
@@ -32,17 +33,21 @@ from fewround.coordinator.relays.records import (
     SharedRequest,
     SubtotalReply,
     SubtotalRequest,
+    UnusedSums,
     Verdict,
 )
+from fewround.coordinator.relays.shared_sums import MINIMUM_SHARED_BYTES, SumsWriter
 from fewround.coordinator.relays.subtotals import Subtotals
 from fewround.node import run_node
 from fewround.protocol.aggregate import NO_SUMS
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.messages import (
     CONNECT_PATH,
+    MINIMUM_UPLOAD_BYTES,
     Contribution,
     Heartbeat,
     SummableContribution,
+    decode_worker_message,
 )
 from fewround.tls import load_server_context
 
@@ -54,12 +59,12 @@ _SMALL_MESSAGE_BYTES = 2**12
 _HEARTBEAT = memoryview(encode_value(Heartbeat()))
 _UPLOAD_HEARTBEAT = memoryview(encode_value(Heartbeat(is_uploading=True)))
 _SUMMABLE_TAG = encode_value(SummableContribution.__struct_config__.tag)
-
-_decode_summable_reply = create_decoder(SummableContribution).decode
+_REPLY_TAG = encode_value(Contribution.__struct_config__.tag)
 
 
 class Relay:
-    def __init__(self, connection: socket.socket) -> None:
+    def __init__(self, connection: socket.socket, sums: SumsWriter) -> None:
+        self._sums = sums
         decode = create_decoder(list[CoordinatorRecord]).decode
         self.channel = Channel(connection, encode_value, decode, self._handle_record, _BUFFER_BYTES)
         self._connection_ids = itertools.count()
@@ -100,8 +105,13 @@ class Relay:
     async def _forward_frame(self, connection_id: int, worker: WorkerSocket) -> bool:
         if (content := await worker.receive_frame()) is None:
             return False
-        if reply := _find_summable_reply(content):
+        if reply := _decode_reply(content, _SUMMABLE_TAG):
             await self._hold_reply(connection_id, reply, len(content))
+            return True
+        if MINIMUM_SHARED_BYTES <= len(content) < MINIMUM_UPLOAD_BYTES and self._share_reply(
+            connection_id, content
+        ):
+            await self.channel.writable.wait()
             return True
         if len(content) < _SMALL_MESSAGE_BYTES:
             await self.channel.writable.wait()
@@ -114,6 +124,18 @@ class Relay:
         self.channel.send_record(
             RelayedMessage(connection_id, memoryview(content)), len(content), delay
         )
+        return True
+
+    def _share_reply(self, connection_id: int, content: bytes) -> bool:
+        """Return whether `content` is a reply that was forwarded as a `DecodedReply`."""
+        if (reply := _decode_reply(content, _REPLY_TAG)) is None:
+            return False
+        sums = reply.aggregate.sums
+        if sums.nbytes < MINIMUM_SHARED_BYTES or not (location := self._sums.write_sums(sums)):
+            return False
+        reply.aggregate.sums = location  # type: ignore[assignment]  # it is decoded as an array
+        record = DecodedReply(connection_id, reply, len(content))
+        self.channel.send_record(record, max(len(content) - sums.nbytes, 0), _BATCH_DELAY_SECONDS)
         return True
 
     async def _hold_reply(self, connection_id: int, reply: Contribution, byte_count: int) -> None:
@@ -132,6 +154,8 @@ class Relay:
                 recipient.send_frame(record.content)
         elif isinstance(record, RelayedTasks):
             self._send_tasks(record)
+        elif isinstance(record, UnusedSums):
+            self._sums.free_ranges(record.offsets)
         elif isinstance(record, SharedRequest):
             self._request = record.request
         elif isinstance(record, Verdict):
@@ -160,23 +184,27 @@ class Relay:
         self.channel.send_record(SentTasks(record.job_id, byte_count), 0, _HEARTBEAT_DELAY_SECONDS)
 
 
-def _find_summable_reply(content: bytes) -> Contribution | None:
+def _decode_reply(content: bytes, tag: bytes) -> Contribution | None:
     """Return None for any other message, and for a malformed one, which the coordinator reports."""
-    if content.startswith(_SUMMABLE_TAG, 1):  # after the header of its array
+    if content.startswith(tag, 1):  # after the header of its array
         with suppress(DecodeError, ValueError, RecursionError):
-            reply: Contribution = _decode_summable_reply(content)
+            reply: Contribution = decode_worker_message(content)
             if reply.aggregate.shape[0] > 0 and not reply.aggregate.errors:
                 return reply
     return None
 
 
 async def serve_workers(parent: socket.socket, files: list[str]) -> None:
-    """`files` has the certificate and the key, if there is TLS. Sockets arrive on descriptor 3."""
+    """`files` has the certificate and the key, if there is TLS.
+
+    The memory of `shared_sums` and then the workers' sockets arrive on descriptor 3.
+    """
     context = load_server_context(*files) if files else None
-    loop, relay = asyncio.get_running_loop(), Relay(parent)
+    loop, source = asyncio.get_running_loop(), socket.socket(fileno=3)
+    relay = Relay(parent, SumsWriter(*socket.recv_fds(source, 1, 1)[1]))
     application = web.Application()
     application.add_routes([web.get(CONNECT_PATH, relay.connect_worker)])
-    runner, source = await start_runner(application), socket.socket(fileno=3)
+    runner = await start_runner(application)
     handshakes: set[asyncio.Task[None]] = set()
 
     def receive_socket() -> None:

@@ -1,6 +1,7 @@
 """The coordinator's end of one relay, and of the connections that pass through it."""
 
 import asyncio
+import os
 import socket
 import time
 from collections.abc import Callable
@@ -21,6 +22,7 @@ from fewround.coordinator.relays.records import (
     Admission,
     ConnectionClosed,
     ConnectionOpened,
+    DecodedReply,
     Handshake,
     HeldReply,
     Multicast,
@@ -31,10 +33,12 @@ from fewround.coordinator.relays.records import (
     SharedRequest,
     SubtotalReply,
     SubtotalRequest,
+    UnusedSums,
     Verdict,
 )
+from fewround.coordinator.relays.shared_sums import SumsReader, create_memory
 from fewround.protocol.codec import create_decoder, encode_value
-from fewround.protocol.messages import CoordinatorMessage, Scan, Task, Token
+from fewround.protocol.messages import Contribution, CoordinatorMessage, Scan, Task, Token
 
 _TIMEOUT_SECONDS = 15.0, SILENT_SECONDS  # for the start, and for silence after it
 _CLEANUP_SECONDS = 1.0
@@ -52,6 +56,7 @@ class RelayProcess:
         self.started = asyncio.Event()  # also set if the start fails
         self.connections: dict[int, _RelayedConnection] = {}
         self.channel: Channel
+        self._sums: SumsReader
         self._coordinator = coordinator
         self._check_worker = check_worker
         self._socket_sink: socket.socket | None = None
@@ -74,6 +79,7 @@ class RelayProcess:
             self._socket_sink.setblocking(False)
             with self._socket_sink:
                 with source:
+                    self._share_memory(self._socket_sink)
                     process = spawn_child(__package__, name, files, shared=source)
                 await self._supervise_process(*process)
         except OSError as error:
@@ -102,6 +108,8 @@ class RelayProcess:
         if record is self.channel.last_record and record.job_id == task.token.job_id:
             record.tasks.append(item)
         else:
+            if offsets := self._sums.pop_unused_offsets():  # the replies need the space
+                self.channel.send_record(UnusedSums(offsets))
             self._task_record = RelayedTasks(task.token.job_id, [item])
             self.channel.send_record(self._task_record)
 
@@ -124,6 +132,15 @@ class RelayProcess:
         self._collections[token] = asyncio.get_running_loop().create_future()
         self.channel.send_batch(SubtotalRequest(token))
         return await self._collections[token]
+
+    def _share_memory(self, sink: socket.socket) -> None:
+        """The memory's descriptor precedes those of the sockets."""
+        descriptor = create_memory()
+        try:
+            self._sums = SumsReader(descriptor)
+            socket.send_fds(sink, [b"\0"], [descriptor])
+        finally:
+            os.close(descriptor)
 
     def _finish_collection(self, token: Token, subtotal: Subtotal | None) -> None:
         if not (collection := self._collections.pop(token)).cancelled():
@@ -153,14 +170,17 @@ class RelayProcess:
 
     async def _supervise_process(self, process_id: int, connection: socket.socket) -> None:
         logger.info("relay_started", pid=process_id)
-        decode_batch = create_decoder(list[RelayRecord]).decode
+        decode_batch = create_decoder(list[RelayRecord], self._sums.read_sums).decode
         self.channel = Channel(connection, encode_value, decode_batch, self._handle_record, 1)
         self.channel.started = self.started  # the listener already waits for this event
         extend_grace = self._coordinator.extend_reconnect_grace
         await supervise_child("relay", process_id, self.channel, *_TIMEOUT_SECONDS, extend_grace)
 
     def _handle_record(self, record: RelayRecord) -> None:
-        if isinstance(record, RelayedMessage):
+        if isinstance(record, DecodedReply):
+            if connection := self.connections.get(record.connection_id):
+                connection.handle_reply(record.reply, record.byte_count)
+        elif isinstance(record, RelayedMessage):
             if connection := self.connections.get(record.connection_id):
                 connection.handle_frame(record.content)
         elif isinstance(record, SentTasks):
@@ -220,7 +240,7 @@ class _RelayedConnection(WorkerConnection):
             logger.exception("message_failed", worker=self.name)
         self.close()
 
-    def handle_reply(self, reply: HeldContribution, byte_count: int) -> None:
+    def handle_reply(self, reply: Contribution, byte_count: int) -> None:
         self.last_message_time = time.monotonic()
         try:
             self._handle_message(reply, byte_count)

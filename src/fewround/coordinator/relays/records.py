@@ -66,6 +66,20 @@ class SentTasks(_Record):
     byte_count: int  # as the workers receive them
 
 
+class DecodedReply(_Record):
+    """A valid reply, whose sums are in the memory of `shared_sums`."""
+
+    connection_id: int
+    reply: Contribution
+    byte_count: int  # as the worker has sent it
+
+
+class UnusedSums(_Record):
+    """The leader no longer reads the sums of these `DecodedReply` records."""
+
+    offsets: list[int]
+
+
 class HeldReply(_Record):
     """A reply without its `size` sums. The connection waits for its `Verdict`."""
 
@@ -98,6 +112,7 @@ RelayRecord = (
     | Handshake
     | ConnectionOpened
     | SentTasks
+    | DecodedReply
     | HeldReply
     | SubtotalReply
 )
@@ -107,6 +122,7 @@ CoordinatorRecord = (
     | Admission
     | SharedRequest
     | RelayedTasks
+    | UnusedSums
     | Verdict
     | SubtotalRequest
 )
