@@ -5,6 +5,7 @@ import itertools
 import os
 import socket
 import ssl
+import time
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager, suppress
 from typing import Any
@@ -21,6 +22,7 @@ from fewround.tls import WORKER_PROTOCOL_NAME, create_server_context
 _LISTEN_BACKLOG = 4096  # every worker reconnects at once after a restart
 _DIRECT_WORKER_COUNT = 32  # so a small cluster starts no relay; see journal/relays.md
 _MAXIMUM_DEFAULT_RELAY_COUNT = 4
+_ARRIVAL_SECONDS = 5.0  # in which all workers connect to a coordinator that has started
 _PEEK_BYTES = 4096
 _PEEK_TIMEOUT_SECONDS = 10.0
 _RESTART_SECONDS = 5.0  # meanwhile the failed relay's workers go to the other processes
@@ -47,7 +49,7 @@ class _Listener:
         self._relay_count = relay_count
         self._relay_indices = itertools.cycle(range(relay_count))
         self._relays: dict[int, RelayProcess] = {}
-        self._direct_sockets: list[socket.socket] = []
+        self._direct_sockets: dict[socket.socket, float] = {}  # with the time of acceptance
 
     def accept_socket(self, accepted: socket.socket) -> None:
         self._start_task(self._route_socket(accepted))
@@ -58,13 +60,29 @@ class _Listener:
 
     async def _route_socket(self, accepted: socket.socket) -> None:
         if self._relay_count and self._marker in await _peek_socket(accepted):
-            self._direct_sockets = [each for each in self._direct_sockets if each.fileno() >= 0]
+            self._direct_sockets = {
+                x: at for x, at in self._direct_sockets.items() if x.fileno() >= 0
+            }
             if len(self._direct_sockets) < self._direct_limit:
-                self._direct_sockets.append(accepted)
+                self._direct_sockets[accepted] = time.monotonic()
             elif await self._transfer_socket(accepted):
                 accepted.close()
+                self._end_direct_connections()
                 return
         await serve_socket(self._runner, self._context, accepted)
+
+    def _end_direct_connections(self) -> None:
+        """Let the first workers of a large cluster connect again, to a relay, if they are new.
+
+        A message on a direct connection takes five times as much of the leader's time.
+        """
+        sockets, self._direct_sockets, self._direct_limit = self._direct_sockets, {}, 0
+        earliest = time.monotonic() - _ARRIVAL_SECONDS
+        for direct, accepted_at in sockets.items() if self._coordinator.is_idle() else ():
+            if accepted_at > earliest:
+                self._coordinator.extend_reconnect_grace()
+                with suppress(OSError):  # it has closed
+                    direct.shutdown(socket.SHUT_RDWR)
 
     async def _transfer_socket(self, accepted: socket.socket) -> bool:
         first_index = next(self._relay_indices)
