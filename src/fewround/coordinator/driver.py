@@ -20,6 +20,7 @@ from fewround.coordinator.core.events import (
     JobOpened,
     MessageReceived,
     RefuseJob,
+    ReportError,
     ReportInventories,
     ResumeProgram,
     Send,
@@ -92,6 +93,8 @@ class Driver:
                     self._count_message(message, byte_count)
             elif isinstance(instruction, ReportInventories):
                 self._scans.pop(instruction.request_id).set_result(instruction.inventories)
+            elif isinstance(instruction, ReportError):
+                logger.error("core_failed", job_id=instruction.job_id, exc_info=instruction.error)
             else:
                 self._replies[instruction.job_id].put_nowait(instruction)
         if isinstance(event, WorkerConnected):

@@ -44,9 +44,12 @@ class WorkerDisconnected(Struct, frozen=True):
     worker: str
 
 
+CoreMessage = Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest
+
+
 class MessageReceived(Struct, frozen=True):
     worker: str
-    message: Heartbeat | ScanReply | Contribution | TaskFailure | TaskRequest
+    message: CoreMessage
 
 
 class TimeElapsed(Struct, frozen=True):
@@ -224,6 +227,13 @@ class FailJob(Struct, frozen=True):
     error: str
 
 
+class ReportError(Struct, frozen=True):
+    """An unexpected exception, for the log. If it has a `job_id`, a `FailJob` follows."""
+
+    job_id: str | None
+    error: Exception
+
+
 class ReportInventories(Struct, frozen=True):
     """A fresh inventory of every worker that is not silent."""
 
@@ -231,4 +241,6 @@ class ReportInventories(Struct, frozen=True):
     inventories: dict[str, Inventory]
 
 
-Instruction = Send | StartProgram | ResumeProgram | RefuseJob | FailJob | ReportInventories
+Instruction = (
+    Send | StartProgram | ResumeProgram | RefuseJob | FailJob | ReportError | ReportInventories
+)

@@ -35,7 +35,7 @@ class InventoryScan:
         self._registry = registry
         self._locations = locations
         self._scan_ids = scan_ids
-        self._first_scan_id = next(scan_ids)
+        self.first_scan_id = next(scan_ids)
         self._awaited_workers = awaited_workers
         self._awaited_states = (Liveness.READY, *[Liveness.LATE] * waits_for_late_workers)
         self._table_versions = table_versions or {}
@@ -51,10 +51,10 @@ class InventoryScan:
     def request_scan(self, worker: str) -> Send:
         self.expect_reply(worker)
         version = self._locations.versions.get(worker)
-        scan = Scan(next(self._scan_ids), self.dataset, version, self._job_id)
-        if worker in self._table_versions:
-            self._version_scan_ids.add(scan.scan_id)
-        return Send(worker, replace(scan, table_version=self._table_versions.get(worker)))
+        scan_id, table_version = next(self._scan_ids), self._table_versions.get(worker)
+        if table_version is not None:
+            self._version_scan_ids.add(scan_id)
+        return Send(worker, Scan(scan_id, self.dataset, version, self._job_id, None, table_version))
 
     def needs_own_request(self, worker: str) -> bool:
         """Return whether the reply to another scan's request would lack the table's version."""
@@ -71,21 +71,29 @@ class InventoryScan:
     def request_all_scans(self) -> list[Send]:
         return [self.request_scan(worker) for worker in self._registry.list_workers(*Liveness)]
 
-    def record_reply(self, worker: str, reply: ScanReply) -> None:
-        """Count the worker as answered, if `reply` is a fresh one.
+    def request_missing_scans(self) -> list[Send]:
+        """Return a request for each worker that has neither answered nor been asked."""
+        workers, answered = self._registry.list_workers(*Liveness), self.answered
+        return [
+            self.request_scan(x) for x in workers if x not in answered and x not in self.pending
+        ]
+
+    def record_reply(self, worker: str, reply: ScanReply) -> bool:
+        """Count the worker as answered if `reply` is a fresh one, and return whether it is.
 
         A reply counts as lost unless `locations` has its version of the inventory.
         """
-        is_fresh = reply.dataset == self.dataset and reply.scan_id > self._first_scan_id
+        is_fresh = reply.dataset == self.dataset and reply.scan_id > self.first_scan_id
         is_known = reply.version == self._locations.versions.get(worker)
         if not (is_fresh and is_known and worker in self.pending):
-            return
+            return False
         if worker in self._table_versions:
             if reply.scan_id not in self._version_scan_ids:
-                return
+                return False
             self._stated_versions[worker] = reply.stated_version
         self.answered.add(worker)
         del self.pending[worker]
+        return True
 
     def check_timeouts(self) -> list[Send]:
         self._registry.await_replies(self.pending)

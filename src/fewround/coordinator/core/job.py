@@ -27,6 +27,7 @@ from fewround.coordinator.core.reasons import (
 )
 from fewround.coordinator.core.removed_blocks import RemovalCheck
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
+from fewround.coordinator.core.scans import Scans
 from fewround.coordinator.core.work_budget import NEXT_TICK, Work, WorkBudget
 from fewround.coordinator.core.worker_registry import (
     LATE_SECONDS,
@@ -36,7 +37,7 @@ from fewround.coordinator.core.worker_registry import (
 )
 from fewround.errors import Reason
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.messages import Contribution, ScanReply, TaskFailure, Token
+from fewround.protocol.messages import Contribution, TaskFailure, TaskProgress, TaskRequest, Token
 
 _RESCAN_SECONDS = 1.0
 _SAMPLED_RANGE_COUNT = 8  # of the unreachable ones; it bounds the cost of each event
@@ -46,13 +47,13 @@ class JobRun:
     def __init__(
         self,
         job: JobOpened,
-        scan: InventoryScan,
+        scans: Scans,
         registry: WorkerRegistry,
         locations: BlockLocations,
         budget: WorkBudget,
     ) -> None:
         self.job = job
-        self.scan = scan
+        self.scan: InventoryScan = scans.by_job[job.job_id]
         self.exchange: ExchangeRun | None = None
         self.request: ExchangeRequested | None = None  # of the exchange that is planned or open
         self.is_started = False
@@ -61,6 +62,7 @@ class JobRun:
         self.delay_reason: Reason | None = None
         # Of other jobs that lack its rows. It keeps the job from starting and taking memory.
         self.shared_delay_reason: Reason | None = None
+        self._scans = scans
         self._registry = registry
         self._locations = locations
         self._budget = budget
@@ -82,10 +84,21 @@ class JobRun:
         self._covers_snapshot = True  # of the current exchange
         self._discarded: Counter[Discard] = Counter()
         self._removal_check = RemovalCheck(
-            job.snapshot, job.committed_at, scan, registry, locations
+            job.snapshot,
+            job.committed_at,
+            scans.answered_ids[job.snapshot.dataset],
+            registry,
+            locations,
         )
         # Removed by a later commit, and on no worker.
         self._removed_block_ids: Set[str] = frozenset()
+
+    @property
+    def is_queued(self) -> bool:
+        """Whether only its admission can change its state."""
+        return not (
+            self.is_started or self.request or self.delay_reason or self.shared_delay_reason
+        )
 
     def request_exchange(
         self, request: ExchangeRequested, epoch: int, planner: AssignmentPlanner
@@ -102,16 +115,21 @@ class JobRun:
         instructions, self._planning, self._first_tasks = self._first_tasks, None, []
         return instructions
 
-    def record_scan(self, worker: str, reply: ScanReply) -> None:
-        self._removal_check.record_scan(worker, reply)
-        self.scan.record_reply(worker, reply)
-
-    def record_contribution(self, worker: str, message: Contribution) -> None:
-        discard: Discard | None = Discard.STALE
-        if self.exchange:
-            discard = self.exchange.record_contribution(worker, message)
-        if discard:
+    def record_contribution(self, worker: str, message: Contribution) -> bool:
+        """Return whether the exchange can now close."""
+        if (exchange := self.exchange) is None:
+            self._discarded[Discard.STALE] += 1
+            return False
+        if discard := exchange.record_contribution(worker, message):
             self._discarded[discard] += 1
+        return exchange.coverage.is_complete() or exchange.has_quorum()
+
+    def record_progress(self, worker: str, progress: TaskProgress) -> None:
+        if self.exchange:
+            self.exchange.record_progress(worker, progress)
+
+    def repeat_task(self, worker: str, message: TaskRequest) -> list[Send]:
+        return self.exchange.repeat_task(worker, message) if self.exchange else []
 
     def record_failure(self, worker: str, message: TaskFailure) -> list[Send]:
         if self.exchange:
@@ -119,15 +137,15 @@ class JobRun:
         return [self.scan.request_scan(worker)]
 
     def drop_worker(self, worker: str) -> None:
-        self.scan.pending.pop(worker, None)
-        self._removal_check.drop_worker(worker)
         if self.exchange:
             self.exchange.drop_worker(worker)
 
     def check_timeouts(self, elapsed_seconds: float, busy_workers: Set[str]) -> list[Send]:
-        instructions = self.scan.check_timeouts()
+        instructions = []
         if self.exchange:
             instructions += self.exchange.check_timeouts(busy_workers)
+            if self.exchange.unreachable and self._scans.has_earlier_scan(self.job.job_id):
+                instructions += self._renew_scan()
         was_delayed = self.delay_reason is not None  # False if a delay begins within this tick
         self._is_delay_over = False
         self._update_delay_reason()
@@ -135,7 +153,7 @@ class JobRun:
             self._delayed_seconds += elapsed_seconds if was_delayed else 0.0
             if self.exchange and self.job.get_latest_commit:
                 instructions += self._removal_check.record_unreachable_rows(
-                    self.exchange.unreachable, self.job.get_latest_commit()
+                    self.exchange.unreachable, self.job.get_latest_commit(), self.scan
                 )
                 self._removed_block_ids = self._removal_check.find_lost_blocks()
             self._is_delay_over |= (
@@ -229,6 +247,13 @@ class JobRun:
             self.job, request, coverage, self._registry, locations, self._budget
         )
         self._first_tasks = self.exchange.start_tasks(plan.parts, new_ranges)
+
+    def _renew_scan(self) -> list[Send]:
+        """The rows may have moved since the shared scan, so the job waits as after its opening."""
+        instructions = self._scans.renew_scan(self.job.job_id)
+        self.scan = self._scans.by_job[self.job.job_id]
+        self._opened_at, self._scanned_workers = self._registry.now, None
+        return instructions
 
     def _start_program(self) -> list[Instruction]:
         was_started, self.is_started = self.is_started, True

@@ -13,7 +13,7 @@ from fewround.coordinator.core.worker_registry import (
     WorkerRegistry,
 )
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.messages import RowRange, Scan, ScanReply
+from fewround.protocol.messages import RowRange, Scan
 from fewround.store.records import HeldBlock
 
 
@@ -27,11 +27,12 @@ class RemovalCheck:
         self,
         snapshot: Snapshot,
         committed_at: float,
-        scan: InventoryScan,
+        answered_ids: Mapping[str, int],
         registry: WorkerRegistry,
         locations: BlockLocations,
     ) -> None:
-        self._scan = scan
+        """`answered_ids` is the dataset's item of `Scans.answered_ids`."""
+        self._answered_ids = answered_ids
         self._snapshot = snapshot
         self._committed_at = committed_at
         self._registry = registry
@@ -41,18 +42,14 @@ class RemovalCheck:
         self._block_ids: set[str] = set()  # removed, and with rows that have no holder
         self._first_scan_id = 0  # of the scans that were requested after `_block_ids` last grew
         self._grown_at = 0.0  # when `_block_ids` last grew
-        # Those that answered a scan from `_first_scan_id` on, on their current connection.
-        self._scanned_workers: set[str] = set()
 
-    def record_scan(self, worker: str, reply: ScanReply) -> None:
-        if reply.dataset == self._snapshot.dataset and reply.scan_id >= self._first_scan_id:
-            self._scanned_workers.add(worker)
-
-    def drop_worker(self, worker: str) -> None:
-        self._scanned_workers.discard(worker)
+    @property
+    def _scanned_workers(self) -> set[str]:
+        """Those that answered a scan from `_first_scan_id` on, on their current connection."""
+        return {name for name, x in self._answered_ids.items() if x >= self._first_scan_id}
 
     def record_unreachable_rows(
-        self, unreachable: Sequence[RowRange], commit: LatestCommit
+        self, unreachable: Sequence[RowRange], commit: LatestCommit, job_scan: InventoryScan
     ) -> list[Send]:
         """`unreachable` must be a new object whenever a holder has changed."""
         if unreachable is self._unreachable and commit is self._commit:
@@ -67,10 +64,9 @@ class RemovalCheck:
         }
         if self._block_ids <= previous_ids:
             return []
-        instructions = self._scan.request_all_scans()
+        instructions = job_scan.request_all_scans()
         scans = (each.message for each in instructions if isinstance(each.message, Scan))
         self._first_scan_id = min((scan.scan_id for scan in scans), default=0)
-        self._scanned_workers.clear()
         self._grown_at = self._registry.now
         return instructions
 
