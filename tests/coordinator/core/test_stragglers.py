@@ -2,8 +2,9 @@
 
 import pytest
 
-from fewround.coordinator.core import events
+from fewround.coordinator.core import events, stragglers
 from fewround.coordinator.core.machine import Core
+from fewround.coordinator.core.reply_sums import ReplySums
 from fewround.coordinator.core.slow_workers import _Trial
 from fewround.coordinator.core.worker_registry import Liveness
 from fewround.protocol.aggregate import Aggregate
@@ -542,3 +543,28 @@ def test_pause_does_not_lower_the_speed_of_a_worker(cluster):
     cluster.send("slow", reply)
     assert len(cluster.outputs) == 2
     assert cluster.core.registry.speeds == {"fast": 1.0, "other": 1.0}
+
+
+@pytest.mark.parametrize(("hedge_limit", "hedge_count"), [(7, 0), (8, 8), (15, 8), (16, 16)])
+def test_hedges_keep_no_more_replies_than_the_limit(monkeypatch, hedge_limit, hedge_count):
+    """Two paused workers each need a hedge on the eight others. Without one, takeovers follow."""
+    monkeypatch.setattr(ReplySums, "get_hedge_limit", lambda _: hedge_limit)
+    monkeypatch.setattr(stragglers, "_SUSPECT_BUDGET", 1.0)
+    cluster = Cluster(MANY_WORKERS)
+    blocks = tuple(Block(f"{index:03d}", f"{index:03d}.pq", ROW_COUNT) for index in range(80))
+    files = Inventory(tuple(FileEntry(block.path, block.id, ROW_COUNT) for block in blocks))
+    cluster.inventories = dict.fromkeys(MANY_WORKERS, files)
+    tasks = cluster.start_exchange(blocks=blocks)
+    cluster.paused.update(MANY_WORKERS[:2])
+    for worker in MANY_WORKERS[2:]:
+        cluster.complete_task(worker, tasks[worker])
+    cluster.advance_time(2)
+    assert len(hedges := cluster.take_messages(Task)) == hedge_count
+    for _ in range(3):
+        for worker in MANY_WORKERS[2:]:
+            cluster.send(worker, Heartbeat())
+        for worker, task in hedges:
+            cluster.complete_task(worker, task)
+        cluster.advance_time(2)
+        hedges = cluster.take_messages(Task)
+    assert cluster.outputs.pop().row_count == len(blocks) * ROW_COUNT

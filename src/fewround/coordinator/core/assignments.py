@@ -27,6 +27,7 @@ class Assignment:
     was_suspect: bool = False  # its times may include a pause of its worker
     # Tasks that tile `part`. Their replies count only together, so that none invalidates this task.
     hedges: list["Assignment"] = field(default_factory=list)
+    hedge_count: int = 1  # that the last division of `part` has needed
     original: "Assignment | None" = None  # of a hedge
     reply: Contribution | None = None  # of a hedge, until it counts
     # Once it is overdue: the sets of other holders, for a sample of its ranges.

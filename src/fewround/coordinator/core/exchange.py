@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 from itertools import accumulate
 from typing import cast
 
@@ -284,9 +284,8 @@ class ExchangeRun:
 
     def _hedge_task(self, entry: Assignment, preferred: Set[str] | None) -> list[Send]:
         """Start none unless every range has a responsive holder, or the task would be needed."""
-        if self._budget.block_count <= 0 or not self._policy.has_budget(
-            entry, len(self.outstanding)
-        ):
+        has_budget = self._policy.has_budget(entry, len(self.outstanding))
+        if self._budget.block_count <= 0 or not (has_budget and self._has_hedge_memory(entry)):
             return []
         candidates: list[Candidate] = []
         unusable = self._registry.list_suspects() | {entry.worker}
@@ -299,13 +298,22 @@ class ExchangeRun:
             if not (names := names or ([] if self._is_ready(entry.worker) else ready)):
                 return []
             candidates.append((rows, names))
+        divided = self._divide_rows(candidates)
+        entry.hedge_count = len(divided)
+        if not self._has_hedge_memory(entry):
+            return []
         self._policy.hedged_row_count += entry.part.row_count
-        tasks = self._divide_rows(candidates)
+        tasks = self._lend_ranges(divided)
         entry.hedges = self._assignments[-len(tasks) :]
         for hedge in entry.hedges:
             hedge.original = entry
         self._hedged.append(entry)
         return tasks
+
+    def _has_hedge_memory(self, entry: Assignment) -> bool:
+        """A hedge's whole reply is kept until all hedges of its task have answered."""
+        kept_count = sum(len(other.hedges) for other in self._hedged)
+        return kept_count + entry.hedge_count <= self.sums.get_hedge_limit()
 
     def _review_hedges(self) -> list[Send]:
         """Promote the hedges of a task that is given up, and withdraw needless or broken ones."""
@@ -409,7 +417,7 @@ class ExchangeRun:
                 candidates.append(candidate)
         if self._has_deferred_rows and len(self.unreachable) <= _get_range_limit():
             self._scheduled_version = None
-        return instructions + self._divide_rows(candidates)
+        return instructions + self._lend_ranges(self._divide_rows(candidates))
 
     def _lend_unstarted_parts(self, ready: Set[str]) -> list[Send]:
         """Give the parts without a task to other holders in arrays, if they have many ranges."""
@@ -432,17 +440,19 @@ class ExchangeRun:
             self._rests[id(rest)] = rest
         return [self._create_task(name, part) for name, part in lent.items()]
 
-    def _divide_rows(self, candidates: list[Candidate]) -> list[Send]:
+    def _divide_rows(self, candidates: list[Candidate]) -> dict[str, list[RowRange]]:
         """Speeds are ignored, so that each exchange gives the rows to those that decoded them."""
         if not candidates:
-            return []
+            return {}
         warm = set(self._registry.list_plannable_workers())
         preferred = [
             (rows, names if warm.issuperset(names) else [x for x in names if x in warm] or names)
             for rows, names in candidates
         ]
-        divided = divide_rows(preferred).items()
-        return [self._create_task(name, borrow_ranges(ranges)) for name, ranges in divided]
+        return divide_rows(preferred)
+
+    def _lend_ranges(self, ranges: Mapping[str, Sequence[RowRange]]) -> list[Send]:
+        return [self._create_task(name, borrow_ranges(items)) for name, items in ranges.items()]
 
     def _reserve_part(self, part: Sequence[RowRange]) -> bool:
         """Return whether `part` may be divided among other holders now, and not at a later tick."""

@@ -187,6 +187,8 @@ class StragglerPolicy:
     ) -> Iterator[tuple[Assignment, set[str], float]]:
         """`remaining` has the estimated seconds of each overdue task."""
         registry = self._registry
+        if not (remaining and (is_last or self._locations.inventories.keys() - busy_workers)):
+            return
         unavailable = registry.list_suspects() | registry.draining_workers
         entries = (x for x in remaining if not (x.original or x.state is TaskState.SUPERSEDED))
         entries = (x for x in entries if not x.nominal_hedge_seconds)
