@@ -2,14 +2,18 @@
 
 import random
 from itertools import chain
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from fewround.blocks.records import BlockFile
 from fewround.passes.segment_selection import RemainingRows
 from fewround.protocol.messages import count_rows
 from fewround.protocol.schema import encode_schema
+from fewround.worker.segments.compaction import list_fragmented_ranges
 from fewround.worker.segments.groups import divide_among_cores, group_ranges
+from fewround.worker.segments.records import Choice
 
 GROUP_ROW_COUNT = 2**20
 
@@ -57,6 +61,30 @@ def test_a_segment_has_whole_series_and_a_replica_has_one(is_replica):
     groups = group_ranges(list_ranges(files), files.get, is_replica)
     assert all(len(group) == 24 * len(list_cohorts(group)) for group in groups)
     assert len(groups) == 17 if is_replica else 3 <= len(groups) <= 17
+
+
+@pytest.mark.parametrize(
+    ("file_count", "row_count", "is_replica", "group_count"),
+    [(4, 10**6, True, 4), (4, 10**6, False, 1), (4, 10**5, True, 1), (60, 10**6, True, 4)],
+)
+def test_replicas_of_a_nights_series_are_apart_since_their_owners_differ(
+    file_count, row_count, is_replica, group_count
+):
+    files = create_months(file_count, row_count, range(1))
+    groups = group_ranges(list_ranges(files), files.get, is_replica)
+    assert len(groups) == group_count
+    assert sorted(chain(*groups)) == sorted(list_ranges(files))
+
+
+@pytest.mark.parametrize(
+    ("segment_count", "is_replica", "is_joined"),
+    [(20, False, True), (20, True, False), (70, True, True)],
+)
+def test_small_replicas_are_joined_only_once_they_are_many(segment_count, is_replica, is_joined):
+    files = create_months(segment_count, 10**6, range(1))
+    records = (SimpleNamespace(sources=(x,), merged_row_count=10**6) for x in list_ranges(files))
+    choices = [Choice(record, np.ones(1, np.bool_)) for record in records]
+    assert len(list_fragmented_ranges(choices, files.get, 1, is_replica)) == is_joined * len(files)
 
 
 def test_files_with_other_columns_form_other_segments():

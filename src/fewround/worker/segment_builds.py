@@ -184,7 +184,9 @@ class DatasetSegments:
         """The second pass packs what the first has left of segments that had several series."""
         for _ in range(2):
             choices, _ = self._choose_segments(ranges, request)
-            fragmented = list_fragmented_ranges(choices, self._find_files, self._catalog.core_count)
+            fragmented = list_fragmented_ranges(
+                choices, self._find_files, self._catalog.core_count, request.is_replica
+            )
             if not (fragmented := self._omit_failed_ranges(fragmented, "compaction")):
                 return
             known_ids = {record.id for record in self._catalog.records}

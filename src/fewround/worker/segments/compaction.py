@@ -7,6 +7,8 @@ import numpy as np
 from fewround.protocol.messages import RowRange, count_rows
 from fewround.worker.segments.groups import (
     MAXIMUM_IMBALANCE,
+    MAXIMUM_SEPARATE_COUNT,
+    MINIMUM_SEPARATE_ROW_COUNT,
     TARGET_ROW_COUNT,
     FileFinder,
     list_series,
@@ -25,7 +27,7 @@ _JOIN_BYTES_PER_SLOT = 100  # of a builder's limit, so that its table holds all 
 
 
 def list_fragmented_ranges(
-    choices: Sequence[Choice], find_files: FileFinder, core_count: int
+    choices: Sequence[Choice], find_files: FileFinder, core_count: int, is_replica: bool
 ) -> Ranges:
     """Return the selected sources of wasteful or small segments, and of scattered series."""
     selected = [choice.ranges for choice in choices]
@@ -36,6 +38,8 @@ def list_fragmented_ranges(
     small = [
         item for item in selected if count_rows(item) < _SMALL_SHARE * min(TARGET_ROW_COUNT, share)
     ]
+    if is_replica and len(small) <= 2 * MAXIMUM_SEPARATE_COUNT:  # see `group_ranges`
+        small = [item for item in small if count_rows(item) < MINIMUM_SEPARATE_ROW_COUNT]
     if len(small) > _MAXIMUM_SMALL_COUNT * core_count:
         fragmented.update(*small)
     for choice, ranges, row_count in zip(choices, selected, row_counts, strict=True):

@@ -18,6 +18,8 @@ FileFinder = Callable[[str], Sequence[BlockFile]]  # returns the copies of a blo
 TARGET_ROW_COUNT = 26_000_000
 _MERGING_RATIO = 6  # so many rows of a series count as one toward that target
 _REPLICA_RATIO = 0.6  # likewise, for the rows of a replica
+# A replica's build of a few series, such as a night's, gives each of this size its own segment.
+MINIMUM_SEPARATE_ROW_COUNT, MAXIMUM_SEPARATE_COUNT = 500_000, 32
 _MAXIMUM_SOURCE_COUNT = 2**12
 _MINIMUM_CORE_ROW_COUNT = 250_000
 MAXIMUM_IMBALANCE = 1.25  # a core's rows, divided by an equal share
@@ -115,6 +117,10 @@ def _join_series(all_series: Iterable[tuple[Ranges, bool]], is_replica: bool) ->
         ratio = _REPLICA_RATIO if is_replica else _MERGING_RATIO if has_periods else 1
         for start in range(0, len(series), step):
             units.append((unit := series[start : start + step], count_rows(unit) / ratio))
+    separate: list[Ranges] = []
+    if is_replica and len(units) <= MAXIMUM_SEPARATE_COUNT:
+        separate = [unit for unit, _ in units if count_rows(unit) >= MINIMUM_SEPARATE_ROW_COUNT]
+        units = [item for item in units if count_rows(item[0]) < MINIMUM_SEPARATE_ROW_COUNT]
     total = sum(size for _, size in units)
     target_size = total / max(ceil(total / TARGET_ROW_COUNT), 1)
     groups: list[list[RowRange]] = []
@@ -125,7 +131,7 @@ def _join_series(all_series: Iterable[tuple[Ranges, bool]], is_replica: bool) ->
             stop = (round(position / target_size) + 1) * target_size
         groups[-1] += unit
         position += size
-    return list(map(tuple, groups))
+    return [*separate, *map(tuple, groups)]
 
 
 def divide_among_cores(
