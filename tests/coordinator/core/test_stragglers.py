@@ -559,7 +559,8 @@ def test_hedges_keep_no_more_replies_than_the_limit(monkeypatch, hedge_limit, he
     for worker in MANY_WORKERS[2:]:
         cluster.complete_task(worker, tasks[worker])
     cluster.advance_time(2)
-    assert len(hedges := cluster.take_messages(Task)) == hedge_count
+    hedges = cluster.take_messages(Task)
+    assert len(hedges) == hedge_count
     for _ in range(3):
         for worker in MANY_WORKERS[2:]:
             cluster.send(worker, Heartbeat())
