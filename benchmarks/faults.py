@@ -2,6 +2,9 @@
 
 A signal strikes at a random moment within the fault-free median time. The first fit is recomputed
 from the rows, and the others are verified and compared with it.
+
+With --nights, it times a registered model's nights while one worker is killed or paused, in the
+book of dense_workers.py. With --against, those runs alternate with another checkout's.
 """
 
 import contextlib
@@ -20,8 +23,12 @@ from collections import defaultdict
 from functools import partial
 from pathlib import Path
 
+from dense_workers import WORKER_OPTIONS
 from deployment import check_fits
+from jobs.book import Book
 from long_link import emulate_link
+from nights.faults import CASES as NIGHT_CASES
+from nights.faults import FAULT_FREE
 from support import (
     DATASET,
     Cluster,
@@ -31,10 +38,12 @@ from support import (
     generate_data,
     prepare_machine,
     run_command,
+    run_with_source,
     shuffle_terms,
 )
 
-FAULT_FREE = "fault-free"
+import fewround
+
 IDLE_SECONDS = 10.0  # for the workers' idle work after their first fits
 
 
@@ -131,12 +140,31 @@ def measure_faults(series, arguments):
             series.run_fit()  # fills the cache of a restarted worker
 
 
+def measure_nights(arguments):
+    sources = {"other": arguments.against.resolve() / "src"} if arguments.against else {}
+    sources["this"] = Path(fewround.__file__).parents[1]
+    seconds = {release: defaultdict(list) for release in sources}
+    with prepare_machine(arguments) as directory:
+        book = Book(directory, "monthly", arguments.rows, seed=arguments.seed)
+        book.write_stages("late-claims")
+        options = {"root": str(book.root), "formula": book.formula, "worker": WORKER_OPTIONS}
+        options |= {"worker_count": arguments.workers, "file_count": arguments.files}
+        options["cases"] = arguments.nights or list(NIGHT_CASES)
+        for _, release in itertools.product(range(arguments.repeats), sources):
+            print(release, flush=True)
+            for case, values in run_with_source(sources[release], "nights.faults", options).items():
+                seconds[release][case] += values
+    for release, seconds_by_case in seconds.items():
+        print(release)
+        print_summary(seconds_by_case)
+
+
 def print_summary(seconds_by_case):
     usual = statistics.median(seconds_by_case[FAULT_FREE])
     for case, values in seconds_by_case.items():
         median, worst = statistics.median(values), max(values)
         print(
-            f"{case:<21} median {median:.3f} s, worst {worst:.3f} s, {len(values)} runs; "
+            f"{case:<23} median {median:.3f} s, worst {worst:.3f} s, {len(values)} runs; "
             f"added {median - usual:.3f} s, worst {worst - usual:.3f} s",
             flush=True,
         )
@@ -146,7 +174,9 @@ def parse_arguments():
     parser = create_parser(__doc__, 20_000_000)
     add_layout_argument(parser)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES)[:4])
-    parser.add_argument("--files", type=int, default=8, help="of each worker, without replicas")
+    parser.add_argument("--files", type=int, default=8, help="of each worker, or of a night")
+    parser.add_argument("--nights", nargs="*", choices=NIGHT_CASES, help="all cases by default")
+    parser.add_argument("--against", type=Path, help="the root of another checkout, for --nights")
     parser.add_argument("--synth-options", default="{}", help='as JSON, such as {"size_skew": 1}')
     parser.add_argument("--round-trip", type=float, default=0.08, help="seconds, of long-link")
     parser.add_argument("--loss", type=float, default=0.005, help="the share of packets, each way")
@@ -157,6 +187,9 @@ def parse_arguments():
 
 def main():
     arguments = parse_arguments()
+    if arguments.nights is not None:
+        measure_nights(arguments)
+        return
     with (
         prepare_machine(arguments) as directory,
         tempfile.TemporaryDirectory() as state,

@@ -48,14 +48,25 @@ class Workers:
 
     def start_processes(self):
         """Return when the coordinator can use all of them."""
-        cores = sorted(os.sched_getaffinity(0))
-        for index, name in enumerate(self._names):
-            own_cores = cores[index % len(cores) :: len(self._names)]
-            core_list = ",".join(map(str, own_cores[: self._core_count]))
-            command = ["taskset", "-c", core_list, sys.executable, "-m", "fewround", "worker"]
-            command += ["--config", self._directory / f"{name}.toml"]
-            with Path(self._directory, f"{name}.log").open("ab") as log:
-                self.processes.append(psutil.Popen(command, stdout=log, stderr=log))
+        self.processes += map(self._start_process, range(len(self._names)))
+        self._wait_for_connections()
+
+    def replace_process(self, index):
+        """Start a worker that was killed again."""
+        self.processes[index].wait()
+        self.processes[index] = self._start_process(index)
+        self._wait_for_connections()
+
+    def _start_process(self, index):
+        cores, name = sorted(os.sched_getaffinity(0)), self._names[index]
+        own_cores = cores[index % len(cores) :: len(self._names)]
+        core_list = ",".join(map(str, own_cores[: self._core_count]))
+        command = ["taskset", "-c", core_list, sys.executable, "-m", "fewround", "worker"]
+        command += ["--config", self._directory / f"{name}.toml"]
+        with Path(self._directory, f"{name}.log").open("ab") as log:
+            return psutil.Popen(command, stdout=log, stderr=log)
+
+    def _wait_for_connections(self):
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while self._count_ready_workers() < len(self._names):
             if time.monotonic() > deadline or any(p.poll() is not None for p in self.processes):
@@ -67,6 +78,7 @@ class Workers:
         for process in self.processes:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.terminate()
+                process.resume()
         while self.processes:
             self.processes.pop().wait()
 
@@ -90,7 +102,8 @@ class Workers:
         return sum(item["name"] in self._names and item["state"] == "ready" for item in workers)
 
     def _list_processes(self):
-        return [item for process in self.processes for item in (process, *process.children())]
+        running = (x for x in self.processes if x.status() != psutil.STATUS_ZOMBIE)
+        return [item for process in running for item in (process, *process.children())]
 
     def measure_cpu_seconds(self):
         """Read each process's CPU-time clock, since /proc rounds to 10 ms."""
