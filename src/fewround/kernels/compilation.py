@@ -8,6 +8,7 @@ from fewround.kernels.fused.entry_lists import compile_entry_lists
 from fewround.kernels.fused.expansion import compile_expansion
 from fewround.kernels.losses import compile_loss
 from fewround.kernels.lowering import compile_lowering
+from fewround.kernels.mean_totals import compute_mean_totals
 from fewround.kernels.scores import add_group_scores, compute_scores
 from fewround.kernels.sums import compute_sums
 from fewround.model.design.design import Design, EncodedBatch, Term
@@ -29,6 +30,7 @@ def compile_predictor() -> None:
     scores = compute_scores(_DESIGN, np.zeros(1), _BATCH)
     add_group_scores(_DESIGN, _BATCH, scores, np.zeros(1, np.uint32), np.zeros((2, 1)))
     compile_lowering()
+    compute_mean_totals(_DESIGN, np.zeros(1), _BATCH)
 
 
 def compile_sums() -> None:

@@ -26,6 +26,7 @@ MINIMUM_SCALE_VALUE_COUNT = 32  # for a geometric mean, of a fit or of a file
 _SAMPLE_ROW_COUNT = 2**13  # of a batch
 _MINIMUM_SAMPLED_VALUE_COUNT = 2**8  # with fewer, the sample is drawn again from the nonzero rows
 _GOLDEN_RATIO = (5**0.5 - 1) / 2  # unlike a stride, its multiples follow no period of the rows
+_SAMPLE_POSITIONS = np.arange(_SAMPLE_ROW_COUNT) + np.arange(_SAMPLE_ROW_COUNT) * _GOLDEN_RATIO % 1
 
 
 @dataclass(slots=True)
@@ -108,7 +109,8 @@ def sample_logarithms(
 
 def _sample_indices(rows: NDArray[Any] | None, row_count: int) -> tuple[NDArray[Any], float]:
     """Return a sample of `rows`, which is None for the first `row_count`, and its interval."""
-    indices = np.arange(min(row_count, _SAMPLE_ROW_COUNT))
     if row_count > _SAMPLE_ROW_COUNT:
-        indices = ((indices + indices * _GOLDEN_RATIO % 1) * (row_count / len(indices))).astype(int)
+        indices = (_SAMPLE_POSITIONS * (row_count / _SAMPLE_ROW_COUNT)).astype(int)
+    else:
+        indices = np.arange(row_count)
     return indices if rows is None else rows[indices], max(row_count / _SAMPLE_ROW_COUNT, 1.0)

@@ -12,14 +12,16 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from fewround.columns.operations import find_nonzero_rows, get_float_values, get_values, select_rows
+from fewround.columns.operations import get_float_values, get_values
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import list_columns
 from fewround.jit import define_allocating_kernel
 from fewround.kernels.fused.runs import can_separate_predictor
+from fewround.kernels.mean_totals import compute_mean_totals
 from fewround.model.design.design import Design, EncodedBatch, Roles
 from fewround.model.design.encoding import Encoder, check_data_errors, limit_batch_rows, slice_batch
 from fewround.model.design.selection import ColumnPlan, Selection
+from fewround.model.design.wide_terms import has_wide_terms
 from fewround.model.families.families import Family, get_family
 from fewround.passes.contract import ColumnRequest, SegmentSelection
 from fewround.passes.entry_conditions import create_entry_batch
@@ -171,6 +173,16 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
     def _variance_family(self) -> Family:
         return get_family(self.variance_model or self.model.design.specification)
 
+    @cached_property
+    def _has_mean_kernel(self) -> bool:
+        model = self.model
+        return (
+            get_family(model.design.specification).link == "log"
+            and self._variance_family.name in ("poisson", "gamma")
+            and model.multiplier_index is None
+            and not (model.sparse_periods or has_wide_terms(model.design))
+        )
+
     def _list_accumulators(self, result: BlockTotals) -> list[ScaleAccumulator]:
         pairs = zip(self.unit_scales, result.scales, strict=True)
         return [ScaleAccumulator(*scale, item, self._indices) for scale, item in pairs]
@@ -234,19 +246,14 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
             yield numbers if numbers.dtype == np.float32 else numbers.astype(float, copy=False)
 
     def _sum_claim_values(self, rows: EncodedBatch) -> list[float]:
-        """Return the sums of `_list_claim_values`. Without weights, it needs only one array."""
-        if rows.weights is not None or self.model.sparse_periods:
-            return [item.sum(dtype=float) for item in self._list_claim_values(rows)]
-        means, indices = self.model.compute_plain_means(rows), find_nonzero_rows(rows.response)
-        responses = get_float_values(select_rows(rows.response, indices))
-        sums = [responses.sum(), means.sum()]
-        variances = _compute_variances(self._variance_family, means)
-        sums.append(sums[1] if variances is means else variances.sum())
-        means[indices] -= responses
-        if not (squares := means @ means) < MAXIMUM_MEAN:
-            np.clip(means, -_MAXIMUM_RESIDUAL, _MAXIMUM_RESIDUAL, out=means)
-            squares = means @ means
-        return [*sums, float(squares)]
+        """Return the sums of `_list_claim_values`, whose caps no mean of the kernel may reach."""
+        if self._has_mean_kernel:
+            totals = compute_mean_totals(self.model.design, self.model.estimate, rows)
+            if 1 / _MAXIMUM_RESIDUAL < totals.expected and sum(totals) < _MAXIMUM_RESIDUAL:
+                is_poisson = self._variance_family.name == "poisson"
+                variance = totals.expected if is_poisson else totals.mean_squares
+                return [totals.actual, totals.expected, variance, totals.residual_squares]
+        return [item.sum(dtype=float) for item in self._list_claim_values(rows)]
 
     def _list_claim_values(self, rows: EncodedBatch) -> list[NDArray[Any]]:
         means, responses = self.model.compute_plain_means(rows), get_values(rows.response)
