@@ -72,6 +72,10 @@ class Range:
         self.maximum = max(self.maximum, float(maximum))
 
 
+_NUMBER_TYPES = float, int
+_LEAF_TYPES = frozenset({*_NUMBER_TYPES, np.ndarray, set, Range})  # the usual ones
+
+
 class RangeHashSamples(list[tuple[RowRange, HashSample]]):
     """The hash samples of disjoint ranges. A result has at most one such field."""
 
@@ -117,9 +121,13 @@ def list_label_limits(template: object) -> dict[str, int]:
 
 
 def pack_result(result: object) -> Aggregate:
-    aggregate, arrays = Aggregate(), [NO_SUMS]
-    for index, leaf in enumerate(_iterate_leaves(result)):
-        if isinstance(leaf, Range):
+    aggregate = Aggregate()
+    numbers: list[float] = []  # adjacent numbers are converted together
+    arrays: list[Any] = [numbers]
+    for index, leaf in enumerate(_list_leaves([result], [])):
+        if isinstance(leaf, _NUMBER_TYPES):
+            numbers.append(leaf)
+        elif isinstance(leaf, Range):
             aggregate.maxima += (-leaf.minimum, leaf.maximum) if leaf else (_NO_MAXIMUM,) * 2
         elif isinstance(leaf, set | dict):
             sets = leaf if isinstance(leaf, dict) else {"": leaf}
@@ -129,7 +137,7 @@ def pack_result(result: object) -> Aggregate:
         elif isinstance(leaf, list):
             aggregate.errors += leaf
         else:
-            arrays.append(np.ravel(leaf))
+            arrays += np.ravel(leaf), (numbers := [])
     aggregate.sums = np.concatenate(arrays, dtype=np.float64)
     return aggregate
 
@@ -138,8 +146,11 @@ def unpack_result(aggregate: Aggregate, template: Result) -> Result:
     """Return `aggregate` as a result with the fields and array shapes of `template`."""
     leaves: list[Any] = []
     maxima, position = iter(aggregate.maxima), 0
-    for index, leaf in enumerate(_iterate_leaves(template)):
-        if isinstance(leaf, Range):
+    for index, leaf in enumerate(_list_leaves([template], [])):
+        if isinstance(leaf, _NUMBER_TYPES):
+            leaves.append(type(leaf)(aggregate.sums[position]))
+            position += 1
+        elif isinstance(leaf, Range):
             leaves.append(Range(-next(maxima), next(maxima)) or Range())
         elif isinstance(leaf, set):
             leaves.append(aggregate.labels.get(f"{index}:", set()))
@@ -212,11 +223,14 @@ def _list_children(node: Any) -> Sequence[Any] | None:
     return () if node is None else node if isinstance(node, tuple) else None
 
 
-def _iterate_leaves(node: Any) -> Iterator[Any]:
-    if (children := _list_children(node)) is None:
-        yield node
-    for child in children or ():
-        yield from _iterate_leaves(child)
+def _list_leaves(nodes: Sequence[Any], leaves: list[Any]) -> list[Any]:
+    """Append those of `nodes` to `leaves`, and return it."""
+    for node in nodes:
+        if type(node) in _LEAF_TYPES or (children := _list_children(node)) is None:
+            leaves.append(node)
+        else:
+            _list_leaves(children, leaves)
+    return leaves
 
 
 @functools.cache
@@ -236,5 +250,10 @@ def _iterate_label_limits(node: Any, limit: int | None) -> Iterator[int | None]:
 def _replace_leaves(node: Any, leaves: Iterator[Any]) -> Any:
     if (children := _list_children(node)) is None:
         return next(leaves)
-    values = tuple(_replace_leaves(child, leaves) for child in children)
-    return values if isinstance(node, tuple) else None if node is None else type(node)(*values)
+    values = [
+        next(leaves) if type(child) in _LEAF_TYPES else _replace_leaves(child, leaves)
+        for child in children
+    ]
+    return (
+        tuple(values) if isinstance(node, tuple) else None if node is None else type(node)(*values)
+    )

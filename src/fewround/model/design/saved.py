@@ -1,5 +1,6 @@
 """The design and the coefficients of a saved result document."""
 
+import math
 from collections.abc import Mapping
 from typing import Any
 
@@ -112,7 +113,7 @@ def _has_valid_indices(design: Design) -> bool:
             return False
         if term.variable_index not in (None, *range(len(design.variables))):
             return False
-        if len(term.parameter_indices) != np.prod([sizes[i] for i in term.factor_indices]):
+        if len(term.parameter_indices) != math.prod(sizes[i] for i in term.factor_indices):
             return False
     for previous, term in zip((None, *design.terms), design.terms, strict=False):
         has_cell = (

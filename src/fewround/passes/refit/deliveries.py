@@ -249,7 +249,7 @@ class DeliveryRequest(ColumnRequest[BlockTotals], frozen=True, dict=True):
         """Return the sums of `_list_claim_values`, whose caps no mean of the kernel may reach."""
         if self._has_mean_kernel:
             totals = compute_mean_totals(self.model.design, self.model.estimate, rows)
-            if 1 / _MAXIMUM_RESIDUAL < totals.expected and sum(totals) < _MAXIMUM_RESIDUAL:
+            if totals.expected > 1 / _MAXIMUM_RESIDUAL and sum(totals) < _MAXIMUM_RESIDUAL:
                 is_poisson = self._variance_family.name == "poisson"
                 variance = totals.expected if is_poisson else totals.mean_squares
                 return [totals.actual, totals.expected, variance, totals.residual_squares]

@@ -1,8 +1,8 @@
 """The delivery ratio of parts of a delivery, which its total dilutes (docs/refit.md)."""
 
-import heapq
 import statistics
 from collections.abc import Sequence
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +21,7 @@ from fewround.passes.refit.outlier_files import select_outliers
 from fewround.passes.refit.rate_changes import FittedModel
 from fewround.passes.segment_hints import list_expressions
 from fewround.programs.refit.delivery_ratio import (
+    are_ratios_plausible,
     bound_ratios,
     compute_usual_ratio,
     score_delivery,
@@ -66,7 +67,7 @@ def plan_parts(
     previous: SavedFit, earlier: FittedModel, fit: FitResult | SavedFit, blocks: Sequence[Block]
 ) -> PartsPlan:
     """Return the request of `score_parts`."""
-    listed = heapq.nsmallest(_MAXIMUM_FILE_COUNT, blocks, key=lambda x: x.id)  # ids are hashes
+    listed = sorted(blocks, key=attrgetter("id"))[:_MAXIMUM_FILE_COUNT]  # ids are hashes
     has_others = len(listed) < len(blocks)
     design = add_operand_ranges(earlier.design, previous)
     if len(design.variables) > len(earlier.design.variables) and previous.model != fit.model:
@@ -166,14 +167,17 @@ def _list_orders(blocks: Sequence[Block]) -> set[tuple[int, ...]]:
     """Sort the indices of `blocks` by each suffix of the paths: any component may be the month."""
     paths = [block.path.split("/") for block in blocks]
     depth = min(max(map(len, paths)), _MAXIMUM_PATH_DEPTH)
-    suffixes = ([path[start:] for path in paths] for start in range(-depth, depth))
+    is_uniform = set(map(len, paths)) == {depth}  # the suffixes from both ends are then equal
+    starts = range(0 if is_uniform else -depth, depth)
+    suffixes = ([path[start:] for path in paths] for start in starts)
     return {tuple(sorted(range(len(keys)), key=keys.__getitem__)) for keys in suffixes}
 
 
 def _sum_runs(files: FloatArray) -> FloatArray:
     """Return the totals of each run of adjacent parts of `files`, which has a row for each."""
-    parts = np.array_split(files, min(len(files), _MAXIMUM_PART_COUNT))
-    totals = np.array([part.sum(axis=0) for part in parts])
+    indices = np.arange(min(len(files), _MAXIMUM_PART_COUNT))
+    size, larger_count = divmod(len(files), len(indices))
+    totals = np.add.reduceat(files, indices * size + np.minimum(indices, larger_count))
     return np.concatenate([totals[start:].cumsum(axis=0) for start in range(len(totals))])
 
 
@@ -181,12 +185,18 @@ def _compute_part_ratio(
     earlier: FittedModel, fit: FitResult, runs: FloatArray, recent: Sequence[DeliveryStatistics]
 ) -> float:
     """Return the largest factor between a row of `runs` and every usual ratio."""
-    actual, expected, variance, residual_squares = np.ascontiguousarray(runs[:, :4].T)
-    variances = fit.dispersion * variance / expected / expected
-    lower, upper = bound_ratios(fit.model, actual / expected, _DEVIATION_COUNT**2 * variances)
+    usual = [1.0, *(compute_usual_ratio(recent, night.row_count) for night in recent)]
+    ratios = runs[:, 0] / runs[:, 1]
+    limits = _DEVIATION_COUNT**2 * fit.dispersion * runs[:, 2] / runs[:, 1] / runs[:, 1]
+    # A run whose interval reaches a usual ratio has no factor above 1.
+    nearest = np.clip(ratios, min(usual), max(usual))
+    if (is_usual := are_ratios_plausible(fit.model, ratios, limits, nearest)).all():
+        return 1.0
+    runs = runs[~is_usual]
+    actual, expected, _, residual_squares = runs[:, :4].T
+    lower, upper = bound_ratios(fit.model, ratios[~is_usual], limits[~is_usual])
     deviations = np.sqrt(residual_squares)
     lower = np.minimum(lower, (actual - _DEVIATION_COUNT * deviations) / expected)
     errors = earlier.compute_error_variance(runs[:, 4:] / expected[:, np.newaxis])
     lower, upper = widen_ratios(np.array([lower, upper]), _DEVIATION_COUNT**2 * errors)
-    usual = [1.0, *(compute_usual_ratio(recent, night.row_count) for night in recent)]
     return float(np.maximum(lower / max(usual), min(usual) / upper).max(initial=1.0))

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fewround.model.families.families import Family, get_family
 from fewround.passes.refit.deliveries import BlockTotals, DeliveryRequest
@@ -145,6 +146,14 @@ def _get_noise_family(model: ModelSpecification) -> Family:
     family = get_family(model)
     is_count = family.name in ("binomial", "negative_binomial")
     return get_family(ModelSpecification(formula=model.formula)) if is_count else family
+
+
+def are_ratios_plausible(
+    model: ModelSpecification, ratios: FloatArray, limits: FloatArray, true_ratios: FloatArray
+) -> NDArray[np.bool_]:
+    """Return which intervals of `bound_ratios` contain their entry of `true_ratios`."""
+    family = _get_noise_family(model)
+    return np.asarray(family.evaluate_rows(ratios, family.apply_link(true_ratios))[3] <= limits)
 
 
 def bound_ratios(model: ModelSpecification, ratios: FloatArray, limits: FloatArray) -> FloatArray:
