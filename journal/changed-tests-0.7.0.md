@@ -116,6 +116,11 @@ Holds are no longer part of results:
 
 - `worker/test_segment_lifecycle.py`, `test_segments_precede_columns_and_may_exceed_the_cache`, and `start_worker` of `worker/test_segment_memory.py`: the cache is now also charged for a segment's
   Python strings. The expected size is that of the files plus `count_text_bytes`, and `count_resident_bytes` counts the strings too. The comparisons are still exact.
+- `memory/test_leader_memory.py`: its seven expected failures pass. Four assumed another fix, and were rewritten.
+  - Fits of 1,999 parameters: the size is known only after the binding, so the test no longer counts started jobs (at most three). It counts those that request a matrix, and allows one.
+  - The union of labels: the limit comes from the request, and the size is now compared exactly.
+  - One-way tables: it lowers `MAXIMUM_TOTAL_CELL_COUNT`, since the limit of two-way tables would refuse a wide factor's table beside any other.
+  - The export: the limit is in bytes, so the test states the results' sizes, and expects no load at all.
 
 ## Open bugs
 
