@@ -34,7 +34,7 @@ MEAN_COSTS = [
     ("I(amount / claims)", {"weights": "claims", "offset": "log(value)"}),
     ("I(minimum(amount / paid, 900))", {"weights": "paid", "offset": "log(value)"}),
     ("I(amount / 1)", {"offset": "log(value)"}),
-    ("amount", {"offset": f"log({RELATIVITY})"}),
+    ("I(amount / 1)", {"offset": f"log({RELATIVITY})"}),
 ]
 
 
@@ -103,10 +103,35 @@ def test_stored_total_is_not_the_cost_of_one_claim():
     assert expected == pytest.approx(rows.capped.sum(), 1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a stored mean")
-def test_export_refuses_a_severity_of_a_stored_total():
-    with pytest.raises(RefusalError):
-        fit_frequency(*FREQUENCIES[0]).render_sql(fit_severity("amount", {}))
+@pytest.mark.parametrize(
+    ("response", "options"),
+    [
+        ("amount", {}),
+        ("minimum(amount, 900)", {"weights": "years"}),
+        ("I(amount / value)", {}),
+        ("amount", {"offset": f"log({RELATIVITY})"}),
+    ],
+)
+def test_export_refuses_a_severity_of_a_stored_total(response, options):
+    frequency, severity = fit_frequency(*FREQUENCIES[0]), fit_severity(response, options)
+    for export in (frequency.render_sql, frequency.render_workbook):
+        with pytest.raises(RefusalError, match="may be the total of a row's claims"):
+            export(severity)
+    with pytest.raises(RefusalError, match="may be the total of a row's claims"):
+        frequency.get_rating_tables(severity=severity)
+
+
+def test_export_accepts_a_response_that_cannot_be_counted_twice():
+    rows = ROWS.assign(mean_cost=ROWS.amount / ROWS.claims, has_claim=1 * (ROWS.claims > 0))
+    counts = fit_frequency(*FREQUENCIES[0])
+    occurrences = fewround.fit(rows, "has_claim ~ cover", family="binomial")
+    for first, response, options in [
+        (counts, "mean_cost", {"where": "claims > 0", "weights": "claims"}),
+        (counts, "amount", {"where": "claims == 1 and amount > 0"}),
+        (occurrences, "amount", {"where": "claims > 0"}),
+    ]:
+        severity = fewround.fit(rows, f"{response} ~ cover", family="gamma", **options)
+        assert "The prediction is their product" in first.render_sql(severity)
 
 
 def test_divisor_that_is_no_unit_hides_no_exposure():

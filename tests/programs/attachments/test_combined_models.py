@@ -152,7 +152,7 @@ def test_wide_fit_with_a_graph_is_a_component_and_a_frequency():
     offset = np.log(inner.predict(rows))
     assert_same_estimates(outer, smf.glm("claims ~ age", rows, family=POISSON, offset=offset).fit())
     assert len(outer.result.model.attachments) == 1
-    severity = fewround.fit(rows, "age ~ fuel", family="gamma")
+    severity = fewround.fit(rows, "I(age / 1) ~ fuel", family="gamma")
     frequency = fewround.fit(rows, "claims ~ age", exposure="exposure")
     for first, second in ((inner, severity), (frequency, inner)):
         assert first.get_rating_tables(severity=second).table.value_counts().iloc[0] == 46**2

@@ -160,6 +160,33 @@ def check_product_roles(frequency: Design, severity: Design) -> None:
                 " which is unknown when a premium is predicted. Remove it from the model."
             )
             raise _create_refusal(message, item)
+    if second.response and not (is_per_claim or _excludes_totals(frequency, severity, counts)):
+        problem = (
+            f"The severity model's response {second.response.name} may be the total of a row's"
+            " claims, which the product would multiply by their number again."
+        )
+        raise _create_refusal(f"{problem} {_SEVERITY_REMEDY}", second.response)
+
+
+def _excludes_totals(frequency: Design, severity: Design, counts: set[str]) -> bool:
+    """Return whether a response without a divisor cannot be multiplied by `counts` twice.
+
+    A probability is no count and no total. Weights of `counts` state that the response is a mean.
+    """
+    if "binomial" in (frequency.specification.family, severity.specification.family):
+        return True
+    weights, where = severity.roles.weights, severity.roles.where
+    if weights and counts.intersection(list_columns(weights.expression)):
+        return True
+    return where is not None and _selects_single_claims(where.expression, counts)
+
+
+def _selects_single_claims(condition: Expression, counts: set[str]) -> bool:
+    if condition.operator == "and":
+        return any(_selects_single_claims(item, counts) for item in condition.arguments)
+    columns = [item for item in condition.arguments if item.operator == "column"]
+    is_unit = condition.operator == "equal" and ONE in condition.arguments
+    return is_unit and bool(columns) and set(list_columns(*columns)) == counts
 
 
 def _reads_outcome(item: Input, design: Design) -> bool:
