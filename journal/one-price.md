@@ -26,11 +26,10 @@ ordinary column types and model forms. In each case the code listed what is wron
 `evaluate` compares an offset with the claim count in the rows. `export`, `tables` and the parser have only saved fits, in which
 `offset = "log_claims"` and `offset = "log_sum_insured"` are the same. So the design must state the unit: by `exposure`, or by a response that is a quotient.
 
-A severity without any offset or exposure, such as `cost ~ cover`, stays accepted. It is the usual model of a table with one row for each claim, and the saved fit of a
-stored total is the same document. That remains a known issue of `export` and `tables`.
+A severity without any offset or exposure, such as `cost ~ cover`, at first stayed accepted, as the usual model of a table with one row for each claim. The saved fit of a
+stored total is the same document, so it [must now state its unit](bugs/prices/stored-total-as-severity.md) too.
 
-## Not changed
+## Changed later
 
-- Beyond a curve's range, the tables take the nearest row. That is the rule of rating engines, and the workbook states it, but `predict` extrapolates.
-- PostgreSQL ends a query on an overflow. A guard on each product would double the references of every stage.
-- A cycle's window begins after its longest gap. A fix needs a statement of its first period.
+These were first left as documented limits: [the nearest row beyond a curve](bugs/prices/tables-beyond-a-curve.md), [an overflow in PostgreSQL](bugs/prices/postgresql-overflow.md),
+and [the longest gap of a cycle](bugs/formulas/cycle-with-several-gaps.md).

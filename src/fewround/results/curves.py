@@ -1,7 +1,7 @@
 """A design's variables as functions of numeric columns, and the columns' fitted ranges."""
 
 import math
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
@@ -168,6 +168,41 @@ def _is_constant(expression: Expression, points: FloatArray, name: str) -> bool:
     except EvaluationError:  # it has no curve
         return True
     return bool(np.all(values == values[0]))
+
+
+def find_price_limits(design: Design, name: str, values: Sequence[float]) -> tuple[float, float]:
+    """Return the interval in which a table with the rows `values` prices the column `name`.
+
+    It extends beyond each end as far as the column's variables keep the values of that end.
+    """
+    powers = _list_powers(design, name)
+    # The ends are rounded, so a fitted row may be just beyond one.
+    tolerances = {}
+    for power in powers:
+        with suppress(EvaluationError):  # it has no curve
+            curve = evaluate_on_columns(power, {name: values})
+            tolerances[power] = 1e-7 * np.ptp(curve[np.isfinite(curve)].tolist() or [0.0])
+    constants = np.array([x for power in tolerances for x in list_breakpoints(power)])
+    offsets = (values[-1] - values[0] or 1.0) * np.geomspace(1e-9, 1e9, 361)
+
+    def find_limit(end: float, sign: int) -> float:
+        def has_changed(signed_points: FloatArray) -> NDArray[np.bool_]:
+            columns = {name: np.append(sign * signed_points, end)}
+            is_changed = np.zeros(len(signed_points), np.bool_)
+            for power, tolerance in tolerances.items():
+                curve = evaluate_on_columns(power, columns)
+                is_changed |= ~np.isclose(curve[:-1], curve[-1], 0, tolerance, equal_nan=True)
+            return is_changed
+
+        known = np.union1d(sign * constants[np.isfinite(constants)], [0.0])
+        adjacent = [np.nextafter(known, x) for x in (-math.inf, math.inf)]
+        adjacent.append((known[1:] + known[:-1]) / 2)
+        grid = np.concatenate([sign * end + offsets, _SEARCH_GRID, known, *adjacent])
+        grid = np.union1d(grid[grid > sign * end], [sign * end])
+        first = _find_threshold(has_changed, grid)
+        return sign * (math.inf if math.isnan(first) else math.nextafter(first, -math.inf))
+
+    return find_limit(values[0], -1), find_limit(values[-1], 1)
 
 
 def _list_remainders(expression: Expression) -> Iterator[Expression]:

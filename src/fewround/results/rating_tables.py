@@ -5,6 +5,7 @@ import math
 import shlex
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from decimal import ROUND_CEILING, ROUND_FLOOR, Context
 from functools import lru_cache
 from typing import Any
 
@@ -30,6 +31,7 @@ from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import EvaluationResult, FitResult, exponentiate
 from fewround.protocol.rows import Column
 from fewround.protocol.schema import LogicalKind
+from fewround.results.curves import find_price_limits
 from fewround.results.effects import NULL, Effect, FittedModel, has_fitted_rows
 
 Document = dict[str, Any]
@@ -37,6 +39,7 @@ Document = dict[str, Any]
 OTHER_LEVELS_NOTE = "also for unlisted levels"
 _LARGEST_UNSCALED_ESTIMATE = 5.0  # a relativity of 148 per unit
 _MAXIMUM_PRODUCT_CELL_COUNT = 100_000
+_NEGLIGIBLE_SHARE = 1e-4  # of a curve's range; a note omits so short a continuation
 _find_latest_period = lru_cache(8)(find_latest_period)  # every cell of a table asks
 
 
@@ -207,6 +210,8 @@ def list_value_notes(model: FittedModel, names: Sequence[str]) -> list[dict[Any,
             for left, right in itertools.pairwise(list(notes[-1])):
                 if not axis.is_discrete and math.nextafter(left, math.inf) == right:
                     notes[-1] |= _describe_step(left, right)
+            for key, text in _describe_limits(model, axis.name):
+                notes[-1][key] = [*notes[-1][key], text]
             notes[-1] |= {NULL: [f"for null values of {axis.name}"]} if axis.accepts_null else {}
         else:
             factor, indices = factors[axis.name], enumerate(axis.values)
@@ -225,6 +230,22 @@ def _tabulate_axes(model: FittedModel, names: tuple[str, ...], terms: list[Term]
             cells.append(Cell(levels, effect, "; ".join(["reference"] * is_reference + texts)))
     name = "Q('Intercept')" if names == ("Intercept",) else ":".join(names) or "Intercept"
     return RatingTable(name, names, None, cells)
+
+
+def _describe_limits(model: FittedModel, name: str) -> Iterator[tuple[float, str]]:
+    """Yield each end of the curve `name`, and a note that says which other values it prices."""
+    values = model.table_values[name]
+    limits = find_price_limits(model.design, name, values)
+    ends = zip((values[0], values[-1]), limits, ("below", "above"), strict=True)
+    for end, limit, side in ends:
+        if math.isinf(limit):
+            yield end, f"also for any {name} {side} this value"
+        elif abs(limit - end) < _NEGLIGIBLE_SHARE * (values[-1] - values[0]):
+            yield end, f"no price for {name} {side} this value"
+        else:
+            context = Context(12, ROUND_CEILING if side == "below" else ROUND_FLOOR)
+            text = f"{float(context.create_decimal(limit)):.12g}"
+            yield end, f"also for {name} as far as {text}, and no price {side} that"
 
 
 def _describe_step(left: float, right: float) -> dict[float, list[str]]:

@@ -213,11 +213,38 @@ def test_partly_composed_label_gets_no_fallback(check_query):
     check_query(fit.render_sql(), quotes, [*fit.predict(quotes)[:3], np.nan])
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.DataError, reason="PostgreSQL raises on overflow")
-def test_overflow_affects_only_its_row(check_query):
-    fit = fewround.fit(pa.table({"x": [1.0, 2, 3], "y": [1, 2, 4]}), "y ~ I(x * x)")
-    quotes = pa.table({"x": [1.0, 1e200]})
-    check_query(fit.render_sql(), quotes, predict_each_row(fit, quotes))
+EXTREMES = [0, 5e-324, 1e-310, 1e-170, 1e-60, 1.5, 700, 1e60, 1e170, 1e300, 1.7e308, np.inf]
+
+
+@pytest.mark.parametrize("decimals", [None, 12])
+@pytest.mark.parametrize(
+    ("terms", "family"),
+    [
+        ("x + I(x * z)", "poisson"),
+        ("I(minimum(x * x, 9)) + I(minimum(abs(x / z), 9)) + I(clip(x + z, -9, 9))", "poisson"),
+        ("I(clip(x ** 3, -9, 9)) + I(clip(abs(x) ** z, 0, 9)) + I(clip(x - z, -9, 9))", "gaussian"),
+        ("I(clip(x * 1e9, 0, 2e9)) + I(clip(z / 1e9, 0, 2e-9)) + log1p(abs(x))", "poisson"),
+        ("poly(x, 3) + cr(z, df=4)", "poisson"),
+        ("bs(x, df=4) * z", "poisson"),
+        ("I(x % z) + I(x // 0.7) + exp(-x * z)", "gaussian"),
+    ],
+)
+def test_overflow_affects_only_its_row(databases, terms, family, decimals):
+    generator = np.random.default_rng(0)
+    rows = pa.table({name: generator.uniform(0, 3, 300) for name in ("x", "z", "y")})
+    exposure = "z" if family == "poisson" else None
+    fit = fewround.fit(rows, f"y ~ {terms}", family=family, exposure=exposure)
+    values = [*EXTREMES, *(-value for value in EXTREMES)]
+    quotes = pa.table({"x": np.repeat(values, len(values)), "z": np.tile(values, len(values))})
+    expected = predict_each_row(fit, quotes)
+    is_ordinary = np.isin(quotes["x"], [1.5, 1e-60]) & np.equal(quotes["z"], 1.5)
+    is_unchecked = np.isnan(expected) & (np.abs(quotes["x"]) > 1e140)  # `predict` has that limit
+    for database in databases:
+        prices = database.predict_rows(fit.render_sql(decimals=decimals), quotes)
+        is_priced = ~np.isnan(prices) & ~is_unchecked
+        assert decimals or is_priced[is_ordinary].all()
+        tolerance = 0.01 if decimals else 1e-9
+        np.testing.assert_allclose(prices[is_priced], expected[is_priced], tolerance, 1e-290)
 
 
 def test_duckdb_joins_no_stage_to_its_rows(databases):

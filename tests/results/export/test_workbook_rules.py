@@ -92,8 +92,22 @@ def test_product_defines_a_named_term_of_each_fit(term):
     assert f"risk of severity stands for {bands}" in rows.note[rows.level_1 == "south"].item()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tables take the nearest row")
-def test_rounded_query_has_no_other_price_beyond_a_curve(databases):
-    fit, quotes = fewround.fit(ROWS, "y ~ log(age)"), pa.table({"age": [120]})
-    (price,) = databases[0].predict_rows(fit.render_sql(decimals=6), quotes)
-    assert np.isnan(price) or price == pytest.approx(fit.predict(quotes)[0], 0.002)
+@pytest.mark.parametrize(
+    ("term", "priced_ages", "note"),
+    [
+        ("age", [18, 79], "no price for age above this value"),
+        ("log(age)", [18, 79], "no price for age above this value"),
+        ("clip(age, 20, 70)", [1, 17, 18, 79, 79.5, 80, 120], "also for any age above this value"),
+        ("minimum(age, 70)", [18, 79, 79.5, 80, 120], "also for any age above this value"),
+        ("floor(age / 10)", [17, 18, 79, 79.5], "as far as 79.9999999999, and no price above that"),
+    ],
+)
+def test_tables_have_no_other_price_beyond_a_curve(databases, term, priced_ages, note):
+    fit = fewround.fit(ROWS, f"y ~ {term}")
+    ages = np.array([1, 17, 18, 79, 79.5, 80, 120])
+    expected = np.where(np.isin(ages, priced_ages), fit.predict({"age": ages}), np.nan)
+    for database in databases:
+        prices = database.predict_rows(fit.render_sql(decimals=6), pa.table({"age": ages}))
+        np.testing.assert_allclose(prices, expected, 0.002)
+    assert note in read_workbook(fit.render_workbook())["1 age"][-1][-1]
+    assert note in fit.get_rating_tables(per_value=True).note.iloc[-1]

@@ -24,7 +24,7 @@ def describe_pricing(tariffs: Sequence[Tariff]) -> Iterator[str]:
     yield f"A table with a variable has {entry}{'' if has_ratios else ' coefficient * variable'}."
     entry = "the logarithm of the relativity" if has_ratios else "the effect"
     yield f"Between two rows of a curve, interpolate {entry} linearly."
-    yield "Beyond the ends of a curve, take the nearest row."
+    yield "Beyond an end of a curve, a policy has a price only if the note of that row says so."
 
 
 def describe_column_type(column_type: ColumnType) -> str | None:

@@ -13,7 +13,7 @@ from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray, Label
 from fewround.protocol.results import FitResult
 from fewround.results.export.descriptions import describe_error_bound
-from fewround.results.export.sql_models import translate_model
+from fewround.results.export.sql_models import multiply_means, translate_model
 from fewround.results.export.sql_tariffs import translate_tariff
 from fewround.results.export.sql_text import Query, format_comment, format_name
 from fewround.results.export.tariff import Tariff, create_tariffs
@@ -90,7 +90,8 @@ def export_sql(
     )
     comments += [accuracy, "A row that cannot be scored gets NULL. The query reads these columns:"]
     comments += [f"  {format_name(name)}: {item}" for name, item in query.column_types.items()]
-    lines = [*map(format_comment, comments), query.format_query(" * ".join(means), column)]
+    product = multiply_means(query, means)
+    lines = [*map(format_comment, comments), query.format_query(product, column)]
     return Export("\n".join(lines).encode(), error_bound, accuracy)
 
 

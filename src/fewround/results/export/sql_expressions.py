@@ -16,7 +16,11 @@ from fewround.expressions.orders import ORDER_DECLARATIONS
 from fewround.expressions.splines import get_pieces
 from fewround.protocol.aggregate import Label
 from fewround.protocol.schema import ColumnType
-from fewround.results.export.sql_arithmetic import ARITHMETIC_OPERATORS, translate_arithmetic
+from fewround.results.export.sql_arithmetic import (
+    ARITHMETIC_OPERATORS,
+    limit_argument,
+    translate_arithmetic,
+)
 from fewround.results.export.sql_columns import read_column
 from fewround.results.export.sql_comparisons import (
     COMPARISON_SYMBOLS,
@@ -127,8 +131,9 @@ class Translator:
                 return translate_hash(query, first, int(str(constants[0])))
             case "polynomial":
                 center, scale, *coefficients = (float(str(x)) for x in constants)
-                x = bind_number(query, first).sql
+                x = limit_argument(query, bind_number(query, first).sql, 1)
                 x = query.bind_value(f"({x} - {format_number(center)}) / {format_number(scale)}")
+                x = limit_argument(query, x, len(coefficients) - 1)
                 return Value("number", format_polynomial(coefficients[::-1], x), may_be_nan=True)
             case "spline":
                 return _evaluate_pieces(query, first, expression)
@@ -258,10 +263,10 @@ def _assign_bands(query: Query, value: Value, constants: tuple[Label, ...]) -> V
 def _evaluate_pieces(query: Query, value: Value, spline: Expression) -> Value:
     x, branches = bind_number(query, value).sql, []
     pieces = get_pieces(spline).tolist()
+    limited = limit_argument(query, x, len(pieces[0]) - 2)
     for (start, *coefficients), following in itertools.zip_longest(pieces, pieces[1:]):
         condition = f"{x} < {format_number(following[0])}" if following else f"{x} IS NOT NULL"
-        branches.append(
-            (condition, format_polynomial(coefficients, f"({x} - {format_number(start)})"))
-        )
+        distance = f"({limited} - {format_number(start)})"
+        branches.append((condition, format_polynomial(coefficients, distance)))
     sql = query.bind_value(format_case(branches, cast_null(DOUBLE)), "spline")
     return Value("number", sql, may_be_nan=True)

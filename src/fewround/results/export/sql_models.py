@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from functools import reduce
 
 import numpy as np
 from msgspec.structs import replace
@@ -22,7 +23,7 @@ from fewround.model.families.families import get_family
 from fewround.model.scoring import tabulate_effects
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.schema import ColumnType
-from fewround.results.export.sql_arithmetic import format_function
+from fewround.results.export.sql_arithmetic import format_function, format_product, limit_magnitude
 from fewround.results.export.sql_expressions import Translator
 from fewround.results.export.sql_factors import translate_factor
 from fewround.results.export.sql_text import (
@@ -43,6 +44,9 @@ from fewround.results.input_labels import collect_input_labels
 
 # The effects of each cell, by the indices of the factors and of the variable that they multiply.
 _Effects = dict[tuple[tuple[int, ...], int | None], FloatArray]
+# By the number of a product's operands: the magnitudes below which one is 0, and beyond which it
+# rejects its row. An operand that becomes 0 changes the product by less than 1e-20.
+_OPERAND_RANGES = {1: (1e-200, 1e200), 2: (1e-140, 1e120), 3: (1e-92, 1e36)}
 
 
 class ModelTranslator:
@@ -61,9 +65,15 @@ class ModelTranslator:
             return bind_number(self.query, self._translator.translate_expression(expression))
 
     def translate_variable(self, name: str, expression: Expression) -> str:
-        """Return a number without binding it, since PostgreSQL limits the columns of a join."""
+        """Return a number that a coefficient can multiply without an overflow or an underflow."""
+        # A short product is not bound, since PostgreSQL limits the columns of a join.
+        operands = _list_multiplicands(expression)
+        operands = operands if len(operands) in _OPERAND_RANGES else [expression]
         with _refuse_input(name):
-            return convert_to_number(self._translator.translate_expression(expression)).sql
+            values = map(self._translator.translate_expression, operands)
+            numbers = [self.query.bind_value(convert_to_number(x).sql, "number") for x in values]
+        limits = _OPERAND_RANGES[len(numbers)]
+        return f"({' * '.join(limit_magnitude(self.query, x, *limits) for x in numbers)})"
 
     def translate_levels(self, factor: Factor, results: Sequence[str], sql_type: str) -> str:
         with _refuse_input(factor.name):
@@ -82,9 +92,7 @@ class ModelTranslator:
             exposure = self.translate_input(roles.exposure.name, roles.exposure.expression).sql
             query.reject_rows(f"({exposure} BETWEEN 0 AND {MAXIMUM_MAGNITUDE}) IS NOT TRUE")
         link = get_family(self._design.specification).link
-        mean = query.bind_value(_invert_link(query, link, total, exposure), "mean")
-        query.reject_rows(f"abs({mean}) > 1.7e308")
-        return mean
+        return _bind_mean(query, _invert_link(query, link, total, exposure))
 
     def _translate_prediction(self, node: Expression) -> str:
         """The other fit gets its columns as this design has converted them."""
@@ -135,6 +143,22 @@ def translate_model(query: Query, design: Design, coefficients: FloatArray) -> s
     return model.translate_mean(summands)
 
 
+def _list_multiplicands(expression: Expression) -> list[Expression]:
+    if expression.operator != "multiply":
+        return [expression]
+    return [item for argument in expression.arguments for item in _list_multiplicands(argument)]
+
+
+def multiply_means(query: Query, means: Sequence[str]) -> str:
+    return reduce(lambda x, y: _bind_mean(query, format_product(x, y)), means)
+
+
+def _bind_mean(query: Query, sql: str) -> str:
+    mean = query.bind_value(sql, "mean")
+    query.reject_rows(f"abs({mean}) > 1.7e308")
+    return mean
+
+
 def _merge_splines(model: ModelTranslator, design: Design, effects: _Effects) -> Iterator[str]:
     """Remove the columns of each spline without factors from `effects`, and yield their sum."""
     groups: dict[Expression, list[int]] = defaultdict(list)
@@ -166,7 +190,7 @@ def _invert_link(query: Query, link: str, predictor: str, exposure: str | None) 
         return predictor
     if link == "log":
         rate = format_function(query, "exp", predictor)
-        return f"{query.bind_value(rate, 'rate')} * {exposure}" if exposure else rate
+        return format_product(query.bind_value(rate, "rate"), exposure) if exposure else rate
     if exposure:
         predictor = f"{predictor} + {format_function(query, 'log', exposure)}"
     limits = {"probit": (-37, 37), "logit": (-690, 40), "cloglog": (-690, 4)}[link]
@@ -181,7 +205,8 @@ def _invert_link(query: Query, link: str, predictor: str, exposure: str | None) 
         reciprocal = query.bind_value(f"1 / (abs({x}) + {format_number(MILLS_SCALE)})")
         position = query.bind_value(f"1 - {format_number(2 * MILLS_SCALE)} * {reciprocal}")
         ratio = f"{reciprocal} * {format_polynomial(fit_mills_ratio(), position)}"
-        tail = query.bind_value(f"{ratio} * exp(-power({x}, 2) / 2) / sqrt(2 * pi())", "tail")
+        square = f"power({limit_magnitude(query, x, 1e-100, 100)}, 2)"
+        tail = query.bind_value(f"{ratio} * exp(-{square} / 2) / sqrt(2 * pi())", "tail")
         mean = format_case([(f"{x} < 0", tail)], f"1 - {tail}")
     return format_case([(f"{x} = {limits[0]}", "0")], mean)
 

@@ -5,6 +5,9 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from fewround.expressions.nodes import Expression, create_constant
+from fewround.model.design.design import Variable
+from fewround.results.curves import find_price_limits
 from fewround.results.effects import Axis
 from fewround.results.export.sql_models import ModelTranslator
 from fewround.results.export.sql_text import (
@@ -34,7 +37,7 @@ def translate_tariff(query: Query, tariff: Tariff) -> str:
         for name, axis in tariff.model.axes.items()
         if any(name == other.name for table in tariff.tables for other in table.axes)
     }
-    for item in tariff.design.variables:  # a table has a nearest row even for log(0)
+    for item in tariff.design.variables:  # a table may lack a term that is not finite
         for power in item.powers:
             is_basis = power.expression.operator in ("spline", "polynomial")
             operand = power.expression.arguments[0] if is_basis else power.expression
@@ -43,12 +46,20 @@ def translate_tariff(query: Query, tariff: Tariff) -> str:
     for table in tariff.tables:
         summand = _interpolate_table(table, [corners[axis.name] for axis in table.axes])
         if variable := table.variable:
-            summand += f" * {format_number(variable.multiplier)}"
-            for power in variable.powers:
-                x = model.translate_input(variable.name, power.expression).sql
-                summand += f" * {x}" if power.exponent == 1 else f" * power({x}, {power.exponent})"
+            summand += f" * {model.translate_variable(variable.name, _multiply_powers(variable))}"
         summands.append(query.bind_value(summand, table.name))
     return model.translate_mean(summands)
+
+
+def _multiply_powers(variable: Variable) -> Expression:
+    """Return the design column of the user's coefficient, as `evaluate_variable` computes it."""
+    product = create_constant(variable.multiplier)
+    for power in variable.powers:
+        factor = Expression("power", (power.expression, create_constant(power.exponent)))
+        product = Expression(
+            "multiply", (product, power.expression if power.exponent == 1 else factor)
+        )
+    return product
 
 
 def _locate_level(model: ModelTranslator, tariff: Tariff, axis: Axis) -> list[_Corner]:
@@ -58,18 +69,21 @@ def _locate_level(model: ModelTranslator, tariff: Tariff, axis: Axis) -> list[_C
 
 
 def _locate_number(model: ModelTranslator, tariff: Tariff, axis: Axis) -> list[_Corner]:
-    """A number beyond the ends takes the nearest row, and a null the row after the last."""
+    """A null takes the row after the last. Beyond the ends, only a constant curve has a price."""
     query, values = model.query, tariff.model.table_values[axis.name]
     value = model.translate_input(axis.name, tariff.model.get_expression(axis.name))
     x = prepare_comparison(query, value, values)
+    minimum, maximum = map(format_number, find_price_limits(tariff.model.design, axis.name, values))
+    query.reject_rows(f"{x} NOT BETWEEN {minimum} AND {maximum}")
     null_index = str(len(values)) if axis.accepts_null else "NULL"
     index = format_case([(f"{x} IS NULL", null_index)], _search_values(x, values, 0, len(values)))
     index = query.bind_value(index, f"row of {axis.name}")
     lower = query.bind_value(format_array_entry(values, index), "lower")
     upper = format_array_entry(values, f"{index} + 1")
-    is_between = f"{x} > {lower} AND {index} < {len(values) - 1}"
-    weight = format_case([(is_between, f"({x} - {lower}) / ({upper} - {lower})")], "0")
-    weight = query.bind_value(weight, "weight")
+    # A smaller weight could underflow in a product.
+    is_between = f"{x} > {lower} + ({upper} - {lower}) * 1e-20 AND {index} < {len(values) - 1}"
+    share = f"({x} - {lower}) / ({upper} - {lower})"
+    weight = query.bind_value(format_case([(is_between, share)], "0"), "weight")
     following = query.bind_value(f"{index} + CAST({weight} > 0 AS INTEGER)", "next_row")
     return [_Corner(index, f"(1 - {weight})"), _Corner(following, weight)]
 
