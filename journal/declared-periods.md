@@ -26,7 +26,7 @@ months, and equally the months of 2015 without September. No further evidence se
   get each format that reproduces their saved order, a label is later only if all formats agree, and a refit drops those
   that a new label contradicts. A single format chosen by spacing would have kept the inference.
 - **A window of a cycle begins after its longest gap.** It is a stated convention. Months 1 and 8 are read as August to
-  January, whatever the user meant; both meanings have the same labels. The manual recommends a year in the label.
+  January, whatever the user meant; both meanings have the same labels. Since 0.7.0, such labels [need a stated beginning](bugs/formulas/cycle-with-several-gaps.md).
 - **`code_points(x)` is a declaration too.** A declared order is impractical for postcodes.
 - **A monotonic term follows the declared order.** An independent tester (a model) found that `increasing(period(...))`
   sorted the labels as numbers. `month(x)` stays numeric, as in a comparison, so that fits of 0.5.0 keep their constraint.

@@ -48,15 +48,17 @@ CALENDARS = [
     ("format='%m%y'", [316, 616, 916, 317, 617]),
     ("format='%m%d'", ["0129", "0130", "0131", "0201"]),
     ("format='%m%d'", ["1230", "1231", "0101", "0102"]),
+    ("format='%m%d'", ["0227", "0228", "0301", "0302"]),
+    ("format='%j'", [364, 365, 1, 2]),
     ("format='%d%m'", [3001, 3101, 102, 202]),
 ]
 
 
 def create_factor(option, labels, previous=None):
-    declaration = option and parse_factor(f"period(month, {option})").period
+    component = parse_factor(f"period(month, {option})" if option else "month")
     levels = tuple(sorted(labels))
     factor = Factor(name="month", levels=levels, expression=create_column("month"))
-    return bind_periods(factor, declaration, previous)
+    return bind_periods(factor, component.period, previous, component.first_period)
 
 
 @pytest.mark.parametrize(("option", "labels"), CALENDARS)
@@ -116,6 +118,13 @@ def test_period_that_is_delivered_late_is_not_the_latest(option, earlier, label)
     assert list(factor.periods) == sorted([*earlier, label])
 
 
+def test_stated_beginning_holds_until_the_window_moves_on():
+    factor = None
+    for window in ([1, 12], [1, 12], [1, 2, 12], [2, 5, 12], [5, 12, 1], [12, 1, 2]):
+        factor = create_factor("cycle=12, first=1", window, factor)
+        assert list(factor.periods) == window
+
+
 def test_window_with_two_orders_has_none():
     assert create_factor("cycle=12", [1, 7]).periods == ()
     assert create_factor(None, ["Jan 2031", "January 2031"]).periods == ()
@@ -172,6 +181,8 @@ def test_bands_are_periods_in_their_order():
         ("period(x, format='MMYY')", "one to six of"),
         ("period(x, format='%Z')", "one to six of"),
         ("period(x, format='%n%n%n%n')", "must stand alone"),
+        ("period(x, cycle=12, first=13)", "first=13 does not match"),
+        ("period(x, format='%Y%m', first=203001)", "only to a cycle"),
         ("period(x, cycle=1.5)", "whole number"),
         ("period(x, cycle='12')", "expected a number"),
         ("I(period(x, cycle=12) + 1)", "whole factor"),

@@ -52,8 +52,12 @@ def test_converted_key_is_refused_in_each_language(key, tmp_path):
         fewround.fit(ROWS, "y ~ 1", offset=OFFSET, tables={"bands": path})
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the longest gap decides")
-def test_month_between_the_only_two_of_a_cycle_is_no_later_period():
-    rows = pd.DataFrame({"month": [1, 8] * 20, "y": np.arange(40) % 7})
+@pytest.mark.parametrize("months", [[1, 8], [1, 9], [1, 2, 5]])
+def test_month_in_one_of_several_gaps_is_no_later_period(months):
+    rows = pd.DataFrame({"month": months * 20, "y": np.arange(20 * len(months)) % 7})
+    with pytest.raises(RefusalError, match=r"period\(month, cycle=12, first=1\)"):
+        fewround.fit(rows, "y ~ period(month, cycle=12)").predict({"month": [3]})
+    fit = fewround.fit(rows, "y ~ period(month, cycle=12, first=1)")
+    assert fit.predict({"month": [10]})[0] == fit.predict({"month": months[-1:]})[0]
     with pytest.raises(RefusalError):
-        fewround.fit(rows, "y ~ period(month, cycle=12)").predict(pd.DataFrame({"month": [3]}))
+        fit.predict({"month": [3]})

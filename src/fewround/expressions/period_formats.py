@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import lru_cache
+from itertools import pairwise
 
 from fewround.columns.logical_types import ISO_TIME
 from fewround.expressions.month_names import MONTHS
@@ -19,6 +20,7 @@ _MONTH_NAME = rf"(?:{'|'.join(sorted(MONTHS, key=len, reverse=True))})\.?"
 FIELD_RANGES = {"Y": (1900, 2199), "y": (0, 99), "q": (1, 4), "m": (1, 12), "b": (1, 12)}
 FIELD_RANGES |= {"V": (1, 53), "W": (0, 53), "j": (1, 366), "d": (1, 31), "H": (0, 23)}
 FIELD_RANGES |= {"M": (0, 59), "n": (0, 10**9)}
+_OPTIONAL_DAY_COUNTS = {"d": 3, "j": 1}  # at the end of a month, and of a year
 _PATTERNS = {"Y": YEAR, "q": "[1-4]", "b": _MONTH_NAME, "j": "[0-9]{1,3}", "n": "[0-9]{1,9}"}
 _SYNONYMS = str.maketrans("GgBU", "YybW")
 FIRST_SHORT_YEAR = 1969  # as in POSIX
@@ -118,6 +120,21 @@ def get_cycle_length(period_format: PeriodFormat) -> int | None:
         return None
     length = period_format if isinstance(period_format, int) else count_positions(period_format)
     return 52 if length in (53, 54) else length  # most years have only the weeks 1 to 52
+
+
+def measure_steps(period_format: PeriodFormat, ascending: Sequence[float]) -> list[float]:
+    """Return the distance of each position from the one before it, around the cycle.
+
+    The days that only some months or years have count as no distance.
+    """
+    length, steps = get_cycle_length(period_format) or 0, []
+    directives = "" if isinstance(period_format, int) else compile_format(period_format)[1]
+    finest = max(directives, key=list(FIELD_RANGES).index, default="")
+    for previous, position in pairwise([ascending[-1] - length, *ascending]):
+        is_first_day = finest in _OPTIONAL_DAY_COUNTS and not position % FIELD_RANGES[finest][1]
+        is_adjacent = is_first_day and position - previous <= 1 + _OPTIONAL_DAY_COUNTS[finest]
+        steps.append(1 if is_adjacent else position - previous)
+    return steps
 
 
 def select_formats(labels: Sequence[Label], formats: Iterable[PeriodFormat]) -> list[PeriodFormat]:

@@ -18,8 +18,13 @@ from fewround.model.design.design import Design, Factor, Term
 from fewround.protocol.aggregate import Label
 
 
-def bind_periods(factor: Factor, declaration: Expression | None, previous: Factor | None) -> Factor:
-    """Return `factor` with the formats of `declaration`, else of `previous`, else the default."""
+def bind_periods(
+    factor: Factor, declaration: Expression | None, previous: Factor | None, first: Label = None
+) -> Factor:
+    """Return `factor` with the formats of `declaration`, else of `previous`, else the default.
+
+    `first` is the stated beginning of a cycle's window.
+    """
     labels = [label for label in factor.levels if label != factor.missing_label]
     if declaration:
         period_format, *placeholders = declaration.constants
@@ -41,7 +46,7 @@ def bind_periods(factor: Factor, declaration: Expression | None, previous: Facto
     formats = [key for key in factor.period_formats if None not in _locate(factor, key, periods)]
     if declaration or (earlier and previous and not set(previous.levels).issuperset(periods)):
         _check_spellings(factor, formats, periods)
-    orders = {order_periods(factor, item, periods, earlier) for item in formats}
+    orders = {order_periods(factor, item, periods, earlier, first) for item in formats}
     if len(orders) != 1:
         is_unchanged = set(earlier).issuperset(periods if factor.period_formats else labels)
         orders = {tuple(label for label in earlier if is_unchanged and label in factor.levels)}
@@ -73,26 +78,36 @@ def _check_spellings(
 
 
 def order_periods(
-    factor: Factor, period_format: PeriodFormat, labels: Sequence[Label], earlier: Sequence[Label]
+    factor: Factor,
+    period_format: PeriodFormat,
+    labels: Sequence[Label],
+    earlier: Sequence[Label],
+    first: Label = None,
 ) -> tuple[Label, ...]:
     """Return `labels` by time, or () if their order is unknown. `earlier` is a previous order.
 
-    A window of a cycle begins after its only gap, else where it began before, else after its
-    longest gap.
+    A window of a cycle begins at `first` until it has moved on. Otherwise it begins after its only
+    gap, else where it began before, else after the one gap that interrupts equal steps.
     """
     positions = np.array(_locate(factor, period_format, labels), float)
     ascending, indices = np.unique(positions, return_index=True)
     if not labels or len(ascending) < len(labels):  # two labels name one period
         return ()
-    if cycle_length := period_formats.get_cycle_length(period_format):
-        gaps = np.diff(ascending, prepend=ascending[-1] - cycle_length)
-        first = _locate(factor, period_format, earlier[:1])
-        if first and first[0] is not None and np.count_nonzero(gaps > 1) != 1:
-            start = int(np.searchsorted(ascending, first[0]))
-        elif gaps.max() > 1 and np.count_nonzero(gaps == gaps.max()) > 1:
+    if period_formats.get_cycle_length(period_format):
+        steps = period_formats.measure_steps(period_format, ascending.tolist())
+        previous = next(iter(_locate(factor, period_format, earlier[:1])), None)
+        stated = None if first is None else parse_period(period_format, first)
+        *others, longest = sorted(steps)
+        is_regular = len(others) > 1 and others[0] == others[-1] < longest
+        has_several_gaps = max(others, default=1) > 1
+        if stated is not None and (previous is None or previous == stated in ascending):
+            start = int(np.searchsorted(ascending, stated))
+        elif previous is not None and (has_several_gaps or longest <= 1):
+            start = int(np.searchsorted(ascending, previous))
+        elif has_several_gaps and not is_regular:
             return ()
         else:
-            start = int(gaps.argmax())
+            start = steps.index(longest)
         indices = np.roll(indices, -start)
     return tuple(labels[index] for index in indices)
 
@@ -181,8 +196,19 @@ def suggest_period_declaration(factor: Factor, unknown: Sequence[Label]) -> str:
     if formats and others and not _has_horizon(factor, formats[0]):
         mismatch = period_formats.describe_mismatch(formats[0], others[0])
         return f" The label {mismatch}, and fit the model to rows that have it."
-    is_declared = formats and not others and (len(formats) == 1 or find_automatic_formats(labels))
     operand = name_operand(factor.expression)
+    is_cycle = len(formats) == 1 and period_formats.get_cycle_length(formats[0])
+    if (
+        is_cycle
+        and labels
+        and not (factor.periods or order_periods(factor, formats[0], labels, ()))
+    ):
+        option = period_formats.format_option(formats[0])
+        return (
+            " The fitted periods have several gaps, so the latest one is unknown. State the"
+            f" earliest, as in period({operand}, {option}, first={labels[0]!r})."
+        )
+    is_declared = formats and not others and (len(formats) == 1 or find_automatic_formats(labels))
     calls = period_formats.suggest_declarations(operand, [*labels, *unknown])
     return f" If they are periods, fit a model with {calls}." if calls and not is_declared else ""
 

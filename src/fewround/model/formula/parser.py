@@ -10,6 +10,7 @@ from typing import Literal
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns
 from fewround.expressions.orders import ORDER_DECLARATIONS
+from fewround.expressions.period_formats import format_option, get_cycle_length, parse_period
 from fewround.expressions.syntax import (
     UnsupportedSyntaxError,
     bind_arguments,
@@ -83,6 +84,7 @@ class Component:
     credibility: Credibility = None
     direction: Literal[-1, 0, 1] = 0
     period: Expression | None = None  # the call of `period` around `expression`
+    first_period: Label = None  # its argument `first`
     smooth: Smooth | None = None
     fusion: Fusion | None = None
     bounds: CoefficientBounds | None = None
@@ -430,12 +432,12 @@ def _parse_categorical(name: str, call: ast.Call) -> Component:
     reference = _find_reference(arguments["contrasts"]) if "contrasts" in arguments else None
     uses_exposure = reference is not None and get_function_name(reference) == "most_exposure"
     levels, data = arguments.get("levels"), arguments["data"]
-    is_period = isinstance(data, ast.Call) and get_function_name(data) == "period"
-    period = translate_node(data, may_declare_order=True) if is_period else None
+    period, first_period = _parse_period(data)
     return Component(
         name=name,
         expression=period.arguments[0] if period else translate_node(data),
         period=period,
+        first_period=first_period,
         kind="factor",
         levels=None if levels is None else tuple(read_distinct_labels(read_items(levels))),
         reference=None if reference is None or uses_exposure else read_literal(reference),
@@ -445,6 +447,22 @@ def _parse_categorical(name: str, call: ast.Call) -> Component:
         credibility=read_credibility(arguments.get("credibility")),
         within=_parse_parents(arguments),
     )
+
+
+def _parse_period(node: ast.expr) -> tuple[Expression | None, Label]:
+    """Return the call of `period`, and apart from it its `first`, which only a factor has."""
+    if not (isinstance(node, ast.Call) and get_function_name(node) == "period"):
+        return None, None
+    call = ast.Call(node.func, node.args, [item for item in node.keywords if item.arg != "first"])
+    period = translate_node(call, may_declare_order=True)
+    first = next((read_literal(item.value) for item in node.keywords if item.arg == "first"), None)
+    option = period.constants[0]
+    assert isinstance(option, str | int)
+    if first is not None and not get_cycle_length(option):
+        raise UnsupportedSyntaxError("first applies only to a cycle, or to a format without a year")
+    if first is not None and parse_period(option, first) is None:
+        raise UnsupportedSyntaxError(f"first={first!r} does not match {format_option(option)}")
+    return period, first
 
 
 def _parse_parents(arguments: Mapping[str, ast.expr]) -> tuple[Component, ...]:

@@ -411,5 +411,5 @@ class _LevelChoice:
         is_closed = component.levels is not None or component.fallback is not None
         labels = [level for level in self.levels if level != component.fallback]
         factor = replace(self._observed, levels=(*labels, *(() if is_closed else self._merged)))
-        factor = bind_periods(factor, component.period, self._frozen)
+        factor = bind_periods(factor, component.period, self._frozen, component.first_period)
         return replace(factor, periods=()) if is_closed else factor
