@@ -329,15 +329,34 @@ def test_a_manifest_list_without_its_last_block_is_refused(cluster, store, name,
     commit_and_check(cluster, name, table)
 
 
-@pytest.mark.xfail(strict=True, reason="without the optional totals, nothing shows the truncation")
-def test_a_truncated_manifest_list_without_totals_is_refused(store, table, tmp_path):
+NO_EVIDENCE = pytest.mark.xfail(strict=True, reason="an overwrite may have dropped that manifest")
+
+
+@pytest.mark.parametrize(
+    "summary",
+    [
+        {"operation": "append"},
+        {"operation": "overwrite", "added-data-files": "1"},
+        pytest.param({"operation": "overwrite"}, marks=NO_EVIDENCE),
+    ],
+)
+def test_a_truncated_manifest_list_without_totals_is_refused(store, table, tmp_path, summary):
     metadata = json.loads(store.read_object(table.metadata_location))
-    metadata["snapshots"][-1]["summary"] = {"operation": "append"}
+    metadata["snapshots"][-1]["summary"] = summary
     store.write_object(table.metadata_location, json.dumps(metadata).encode())
+    assert list_table(table, tmp_path)
     content = store.read_object(uri := table.current_snapshot().manifest_list)
     store.write_object(uri, content[: content[:-16].rindex(content[-16:]) + 16])
-    with pytest.raises(StorageError):
+    with pytest.raises(StorageError, match="if it is truncated"):
         list_table(table, tmp_path)
+
+
+def test_an_append_without_totals_needs_no_files_of_its_parent(store, table, tmp_path):
+    metadata = json.loads(store.read_object(table.metadata_location))
+    metadata["snapshots"][-1]["summary"] = {"operation": "append"}
+    metadata["snapshots"][0]["manifest-list"] += ".expired"
+    store.write_object(table.metadata_location, json.dumps(metadata).encode())
+    assert list_table(table, tmp_path)
 
 
 def test_a_listing_whose_deletes_exceed_a_message_is_refused():

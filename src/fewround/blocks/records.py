@@ -46,7 +46,7 @@ from fewround.columns.definitions import describe_field, describe_partition
 from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.parquet.footer import SNAPPY, UNCOMPRESSED, ZSTD, ChunkLocation, locate_chunks
 from fewround.protocol.datasets import Piece
-from fewround.protocol.schema import ColumnDefinition, encode_schema
+from fewround.protocol.schema import ColumnDefinition, decode_schema, encode_schema
 
 MAXIMUM_SEGMENT_ROWS = 2**20
 MAXIMUM_SEGMENT_BYTES = 2**28  # of all the columns of a file, decoded
@@ -167,6 +167,27 @@ def inspect_file(
     names = tuple(sys.intern(name) for name in arrow_schema.names)
     fields = path, signature, checksums, block_id, partitions, names, boundaries, piece, schema
     return BlockFile(*fields, uncompressed_bytes=min(max(group_sizes.total(), 0), sys.maxsize))
+
+
+def update_description(directory: Path, file: BlockFile) -> BlockFile:
+    """Add what release 0.6.0 did not record: the size of the pages, and each overlong order.
+
+    It reads the footer and the dictionaries of categoricals, and raises as `inspect_file` does.
+    """
+    with open_regular_file(join_path(directory, file.path)) as descriptor:
+        verified = VerifiedFile(descriptor, file.size, file.checksums)
+        metadata = read_footer(verified)
+        schema = decode_schema(file.schema) if file.schema else {}
+        ordered = [name for name, is_ordered in list_categoricals(metadata).items() if is_ordered]
+        names = [name for name in ordered if name in schema and schema[name].type.kind == "text"]
+        names = _read_categories(verified, metadata, names)[1]
+    marked = {name: replace(schema[name], has_unstored_order=True) for name in names}
+    groups = map(metadata.row_group, range(metadata.num_row_groups))
+    return replace(
+        file,
+        schema=encode_schema(schema | marked) if marked else file.schema,
+        uncompressed_bytes=min(max(sum(x.total_byte_size for x in groups), 0), sys.maxsize),
+    )
 
 
 def read_footer(file: VerifiedFile, uses_arrow_schema: bool = True) -> pq.FileMetaData:

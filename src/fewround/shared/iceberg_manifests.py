@@ -20,11 +20,11 @@ from pyiceberg.manifest import (
     ManifestFile,
     read_manifest_list,
 )
-from pyiceberg.table.snapshots import Snapshot
+from pyiceberg.table.snapshots import Operation, Snapshot
 
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
-from fewround.protocol.sources import Deletion
+from fewround.protocol.sources import PERMANENT_CAUSES, Deletion
 from fewround.shared.iceberg_io import LoadedFile
 from fewround.shared.loading import read_position_deletes
 
@@ -61,7 +61,25 @@ class ManifestReader:
         self._entries: dict[tuple[object, ...], list[LiveEntry]] = {}
         self._deleted_paths: dict[LiveEntry, list[str]] = {}  # by position delete file
 
-    def list_entries(self, table_id: str, snapshot: Snapshot) -> list[LiveEntry]:
+    def list_entries(
+        self, table_id: str, snapshot: Snapshot, parent: Snapshot | None
+    ) -> list[LiveEntry]:
+        """A manifest list has no stated length, so only the summary or `parent` shows a cut."""
+        manifests = self._load_manifests(table_id, snapshot)
+        entries = list(chain.from_iterable(manifests.values()))
+        if len(entries) < (stated_count := _count_stated_files(snapshot, "total")):
+            evidence = (
+                f"the snapshot's total-data-files and total-delete-files count {stated_count:,}"
+            )
+            raise _create_truncation_error(snapshot, f"has {len(entries):,} files, but {evidence}")
+        if not stated_count:
+            self._check_changes(table_id, snapshot, parent, entries)
+        self._entries = manifests
+        return entries
+
+    def _load_manifests(
+        self, table_id: str, snapshot: Snapshot
+    ) -> dict[tuple[object, ...], list[LiveEntry]]:
         manifest_list = snapshot.manifest_list
         with _check_avro_file(manifest_list):
             size = self._storage.get_info(manifest_list).size
@@ -72,16 +90,28 @@ class ManifestReader:
         new = {key: x for key, x in zip(keys, manifests, strict=True) if key not in self._entries}
         with ThreadPoolExecutor(_THREAD_COUNT) as executor:
             self._entries |= zip(new, executor.map(self._read_manifest, new.values()), strict=True)
-        self._entries = {key: self._entries[key] for key in keys}
-        entries = list(chain.from_iterable(self._entries[key] for key in keys))
-        if len(entries) < (stated_count := _count_stated_files(snapshot)):
-            raise StorageError(
-                "invalid",
-                f"{manifest_list} has {len(entries):,} files, but the snapshot's total-data-files "
-                f"and total-delete-files count {stated_count:,}. Restore the manifest list if it "
-                "is truncated, and otherwise write the rows to a new table.",
-            )
-        return entries
+        return {key: self._entries[key] for key in keys}
+
+    def _check_changes(
+        self, table_id: str, snapshot: Snapshot, parent: Snapshot | None, entries: list[LiveEntry]
+    ) -> None:
+        """Refuse `entries` if they lack a file that `snapshot` adds, or that an append keeps."""
+        added_count = sum(entry.snapshot_id == snapshot.snapshot_id for entry in entries)
+        if added_count < (stated_count := _count_stated_files(snapshot, "added")):
+            problem = f"has {added_count:,} new files, but the snapshot has added {stated_count:,}"
+            raise _create_truncation_error(snapshot, problem)
+        if not (parent and snapshot.summary and snapshot.summary.operation == Operation.APPEND):
+            return
+        try:
+            kept = chain.from_iterable(self._load_manifests(table_id, parent).values())
+        except StorageError as error:
+            if error.cause in PERMANENT_CAUSES:  # an expiry may have deleted its files
+                return
+            raise
+        paths = {entry.path for entry in kept if entry.content == DataFileContent.DATA}
+        if lost := paths.difference(entry.path for entry in entries):
+            problem = f"lacks {len(lost):,} files of the snapshot to which it appends"
+            raise _create_truncation_error(snapshot, problem)
 
     def match_deletes(
         self, entries: Iterable[LiveEntry]
@@ -159,10 +189,18 @@ class ManifestReader:
             return [_convert_entry(entry, manifest) for entry in live]
 
 
-def _count_stated_files(snapshot: Snapshot) -> int:
-    """Return the number of data and delete files in the summary, whose totals are optional."""
-    totals = snapshot.summary.additional_properties if snapshot.summary else {}
-    return sum(int(totals.get(name, 0)) for name in ("total-data-files", "total-delete-files"))
+def _count_stated_files(snapshot: Snapshot, prefix: str) -> int:
+    """Return the `total` or `added` files of the summary, in which both are optional."""
+    counts = snapshot.summary.additional_properties if snapshot.summary else {}
+    return sum(int(counts.get(f"{prefix}-{kind}-files", 0)) for kind in ("data", "delete"))
+
+
+def _create_truncation_error(snapshot: Snapshot, problem: str) -> StorageError:
+    return StorageError(
+        "invalid",
+        f"{snapshot.manifest_list} {problem}. Restore the manifest list if it is truncated, and "
+        "otherwise write the rows to a new table.",
+    )
 
 
 def _partition_entries(entries: Iterable[LiveEntry]) -> tuple[list[LiveEntry], list[LiveEntry]]:

@@ -68,7 +68,8 @@ class IcebergTableReader:
         iceberg_schema: Schema,
         schema: TableSchema,
     ) -> list[Source]:
-        entries = self._manifests.list_entries(schema.table_id, snapshot)
+        parent = metadata.snapshot_by_id(snapshot.parent_snapshot_id or -1)
+        entries = self._manifests.list_entries(schema.table_id, snapshot, parent)
         fields = {field.field_id: field for field in iceberg_schema.fields}
         identities = {  # by spec, the column of each value that a file need not store
             spec_id: {

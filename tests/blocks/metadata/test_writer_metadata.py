@@ -132,7 +132,6 @@ def test_order_that_is_too_long_to_keep_counts_as_unstored(tmp_path, is_ordered)
     assert read_definitions(path, ["rank"])["rank"].has_unstored_order == is_ordered
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the saved record stays valid")
 def test_long_order_that_release_0_6_0_has_scanned_counts_as_unstored(data):
     labels = [f"rank {number}" for number in range(2001, 0, -1)]
     frame = pd.DataFrame({"rank": pd.Categorical.from_codes([0, 1], labels, ordered=True)})

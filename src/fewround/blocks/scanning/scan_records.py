@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from fewround.blocks.checksums import FileChangedError, Signature, get_signature
 from fewround.blocks.delta.delta_log import DeltaLog
 from fewround.blocks.partitions import Partitions, parse_partitions
-from fewround.blocks.records import BlockFile, inspect_file, is_timestamp_recent
+from fewround.blocks.records import BlockFile, inspect_file, is_timestamp_recent, update_description
 from fewround.blocks.scanning.directories import describe_read_error
 from fewround.resources import count_usable_cores
 
@@ -70,6 +70,23 @@ def create_records(
         if path in previous and previous[path].was_live:
             records[path] = replace(records[path], was_live=True)
     return records
+
+
+def update_record(directory: Path, record: ScanRecord) -> ScanRecord:
+    """Complete a record that release 0.6.0 has saved. An unreadable file waits for a restart."""
+    if (file := record.file) is None or file.uncompressed_bytes:
+        return record
+    try:
+        updated = update_description(directory, file)
+    except (FileChangedError, OSError, ValueError):
+        return record
+
+    def update_block(block: BlockFile) -> BlockFile:
+        return replace(block, schema=updated.schema) if block.schema == file.schema else block
+
+    unconverted = record.unconverted_file and update_block(record.unconverted_file)
+    views = tuple((key, update_block(view)) for key, view in record.views)
+    return replace(record, file=updated, unconverted_file=unconverted, views=views)
 
 
 def is_record_valid(path: str, record: ScanRecord, log: DeltaLog | None) -> bool:

@@ -22,6 +22,7 @@ from fewround.blocks.scanning.scan_records import (
     apply_log,
     create_records,
     is_record_valid,
+    update_record,
 )
 from fewround.cache_files import load_cached_value, save_cached_value
 from fewround.protocol.datasets import Inventory, TableFiles
@@ -186,7 +187,13 @@ class Scanner:
 
     def _load_records(self, dataset: str) -> dict[str, ScanRecord]:
         path = self._records_directory / dataset
-        records = load_cached_value(path, RECORD_FORMAT, dict[str, ScanRecord]) or {}
+        saved = load_cached_value(path, RECORD_FORMAT, dict[str, ScanRecord]) or {}
+        records = {}
+        for name, record in saved.items():
+            self._get_state(dataset).record_step()
+            records[name] = update_record(self.data_directory / dataset, record)
+        if any(records[name] is not record for name, record in saved.items()):
+            self._save_records(dataset, records)
         shared: dict[object, Any] = {}  # most files have the same columns
         for file in (record.file for record in records.values() if record.file):
             force_setattr(file, "schema", shared.setdefault(file.schema, file.schema))

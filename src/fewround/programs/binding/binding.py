@@ -58,7 +58,10 @@ from fewround.programs.binding.levels import (
     merge_label_forms,
 )
 from fewround.programs.binding.lookup_defaults import count_lookup_defaults
-from fewround.programs.binding.monotonic_levels import order_monotonic_levels
+from fewround.programs.binding.monotonic_levels import (
+    confirm_missing_orders,
+    order_monotonic_levels,
+)
 from fewround.programs.binding.variables import (
     VariablePlan,
     factorize_expression,
@@ -173,6 +176,8 @@ def bind_operands(
     components = {component.name: component for component in model.list_components()}
     roles, queries = _list_inputs(model, frozen)
     statistics = yield from summarize_inputs(specification, roles, queries, run=run)
+    if frozen is None:
+        yield from confirm_missing_orders(components, statistics.factors)
     check_bare_categoricals(components.values(), statistics.roles, frozen)
     yield from _check_offset_values(specification, statistics.roles, run)
     design = Design(

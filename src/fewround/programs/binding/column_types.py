@@ -90,6 +90,16 @@ def _read_schema(names: tuple[str, ...]) -> Steps[Schema]:
     }
 
 
+def find_unstored_orders(names: tuple[str, ...]) -> Steps[set[str]]:
+    """Return those of the columns `names` that a file marks as ordered, without their order."""
+    found = yield from _read_file_definitions(names)
+    return {
+        name
+        for name, files in found.items()
+        if any(item.has_unstored_order and not item.is_partition for item in files)
+    }
+
+
 def _read_file_definitions(names: tuple[str, ...]) -> Steps[dict[str, list[ColumnDefinition]]]:
     found = (yield from run_exchange("types", FileDefinitionsRequest(names))) if names else {}
     return {name: decode_definitions(texts) for name, texts in found.items()}

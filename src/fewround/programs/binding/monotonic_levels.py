@@ -1,26 +1,55 @@
 """The order in which a monotonic or fused term takes the levels of its factor."""
 
+import dataclasses
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from fewround.columns.definitions import contradicts_order
 from fewround.columns.text import match_unicode_forms
 from fewround.errors import RefusalError, abbreviate_names
+from fewround.expressions.nodes import list_columns
 from fewround.expressions.period_formats import find_automatic_formats
 from fewround.model.design.design import Design, Factor
 from fewround.model.design.periods import is_period, order_periods
 from fewround.model.formula.parser import Component
 from fewround.programs.binding.column_statistics import LabelSummary
+from fewround.programs.binding.column_types import find_unstored_orders
 from fewround.programs.binding.levels import find_frozen_factor
 from fewround.protocol.aggregate import Label
+from fewround.protocol.exchange import Steps
 
 _NUMBER = re.compile(r"(?:(?<!\w)-)?(?:\d+(?:\.\d+)?|\binf\b)", re.IGNORECASE)
 _THOUSANDS = re.compile(r"(?<![\d.])[1-9]\d{0,2}\.\d{3}(?!\d)")  # 1.500 may mean 1500
 _COUNTER = re.compile(r"(\d+|[A-Za-z])(?:$|[.:)_](?!\d)| - (?!\d))")  # as in '1. low' or 'a: low\'
 _LEADING_YEAR = re.compile(r"(19|20|21)\d\d\D")
 _RANGE_SYNTAX = re.compile(r"[-\u2013+<>=\u2264\u2265()\[\]\s]|\bto\b")
+
+
+def confirm_missing_orders(
+    components: Mapping[str, Component], summaries: dict[str, LabelSummary]
+) -> Steps[None]:
+    """Ask the files about each ranked text column that has no order in the snapshot's schema.
+
+    The schema that release 0.6.0 has committed does not mark an order that was too long to keep.
+    """
+    columns = {
+        name: list_columns(summary.expression)[0]
+        for name, summary in summaries.items()
+        if _is_ranked(component := components[name])
+        and summary.expression.operator == "column"
+        and not (component.levels or component.period)
+        and not (summary.category_order or summary.has_unstored_order)
+        and any(isinstance(label, str) for label in summary.labels)
+    }
+    unstored = yield from find_unstored_orders(tuple(columns.values()))
+    for name in (name for name, column in columns.items() if column in unstored):
+        summaries[name] = dataclasses.replace(summaries[name], has_unstored_order=True)
+
+
+def _is_ranked(component: Component) -> bool:
+    return bool(component.direction or (component.fusion and not component.fusion.is_unordered))
 
 
 def order_monotonic_levels(
@@ -31,7 +60,7 @@ def order_monotonic_levels(
     A `missing` label that only null rows have is not constrained, nor is a label of `period()`
     that is no period.
     """
-    if not (component.direction or (component.fusion and not component.fusion.is_unordered)):
+    if not _is_ranked(component):
         return factor
     labels = [x for x in factor.levels if x != factor.missing_label or x in summary.labels]
     bands = factor.expression.constants[3::2] if factor.expression.operator == "cut" else None
@@ -69,7 +98,8 @@ def _order_periods(
         return ()
     if component.period and set(labels) <= set(periods := factor.periods or ()):
         return [label for label in periods if label in labels]
-    return order_periods(factor, formats[0], labels, (saved and saved.monotonic_levels) or ())
+    earlier = (saved and saved.monotonic_levels) or ()
+    return order_periods(factor, formats[0], labels, earlier, component.first_period)
 
 
 def _sort_labels(
