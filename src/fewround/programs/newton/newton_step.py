@@ -11,7 +11,7 @@ from fewround.model.matrices import Decomposition
 from fewround.passes.newton.row_extremes import RowExtremesRequest
 from fewround.programs.newton.certificate import Certificate, certify_score
 from fewround.programs.newton.credibility_dispersion import estimate_credibility_dispersion
-from fewround.programs.newton.curvature import certify_within_range
+from fewround.programs.newton.curvature import bound_curvature_rate, certify_within_range
 from fewround.programs.newton.objective import Objective
 from fewround.programs.newton.penalized_certificate import certify_penalized_step
 from fewround.programs.newton.penalized_step import PenalizedStep, SubspaceDecomposition
@@ -27,6 +27,7 @@ from fewround.programs.newton.strengths import (
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
 
+_OVERFLOW_CHANGE = 700.0  # its exponential is finite, and beyond every tolerance
 _MAXIMUM_CORRECTED_CHANGE = 50.0
 
 
@@ -86,10 +87,13 @@ class NewtonStep:
         is_finite = np.isfinite(estimate).all()
         return objective.project_estimate(estimate) if is_finite else sums.estimate
 
-    def predict_deviance(self, sums: RoundSums) -> tuple[float, float]:
+    def predict_deviance(
+        self, sums: RoundSums, has_other_levels: bool = False
+    ) -> tuple[float, float]:
         """Return the deviance of the rows of `sums` at the exact estimate, and an error bound.
 
-        They may be other rows than those of `self.sums`, within the same predictor bounds.
+        They may be other rows than those of `self.sums`, within the same predictor bounds. With
+        `has_other_levels` they are no rows of the data, so no measured extreme covers them.
         """
         assert self.certificate is not None
         step, root = self.estimate - sums.estimate, self.decomposition.inverse_root
@@ -99,6 +103,12 @@ class NewtonStep:
         remainder = distance * math.sqrt(np.linalg.norm(root.T @ sums.hessian @ root))
         length = math.sqrt(max(float(step @ score_change), 0.0)) + remainder
         change = self.certificate.log_weight_change
+        if has_other_levels:
+            bounds = self.objective.bounds
+            shift = bounds.bound_magnitude(step)
+            shift += distance * bounds.bound_norm(np.linalg.norm(root, axis=1))
+            rate = bound_curvature_rate(self.objective.family, bounds, sums.estimate)
+            change = max(change, min(rate * shift, _OVERFLOW_CHANGE))
         error = 2 * distance * float(np.linalg.norm((sums.gradient - score_change) @ root))
         error += 2 * length * self.certificate.rounding.score_error
         return max(deviance, 0.0), error + remainder**2 + length**2 * change * math.exp(change) / 3

@@ -269,7 +269,9 @@ def _check_fold_sizes(weight_totals: FloatArray) -> None:
 def _assess_step(tolerance: float, fit: FoldFit, step: NewtonStep) -> Verdict:
     if step.certificate is None or fit.scored is None:
         return Verdict(False)
-    fit.deviance, fit.deviance_error_bound = step.predict_deviance(fit.scored)
+    fit.deviance, fit.deviance_error_bound = step.predict_deviance(
+        fit.scored, bool(fit.substitution)
+    )
     fit.drift_bound = step.certificate.distance / math.sqrt(fit.dispersion)
     is_accurate = fit.deviance_error_bound <= get_deviance_tolerance(fit.deviance, fit.dispersion)
     return Verdict(is_accurate and fit.drift_bound <= DRIFT_FACTOR * tolerance)
