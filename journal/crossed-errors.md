@@ -68,6 +68,16 @@ An independent tester (a model) found correct `mrf()` fits that the recomputatio
 iterations. With islands, the zero sum of a graph has a multiplier, so the score keeps a component of order 1 that no solution depends on. Once the rest
 was below 10⁻⁸, the rounding error of that component made conjugate gradients diverge. Both solvers now remove it from every residual.
 
+## Why the limit of 1% has no proof
+
+Let the fit know everything but the cross table N, and k products of it from each side. If the smaller factor has more than k + 1 levels, there are vectors a and b that are orthogonal to the constant and to all
+multiplied vectors. The table N + t a b' then has the same level weights and the same replies, for each t that keeps its cells nonnegative. The borders only add their columns to k.
+Yet it has another canonical correlation ρ along a and b, and the variance in that direction grows by 1 / (1 − ρ²). So the replies cannot prove a variance unless the priors bound ρ, or the
+products span a whole factor, and then they are the table, most of whose cells are single rows.
+
+The priors give a proof only through the minorant's c = 1 − √(κᵤκᵥ), which needs c > 0.98 for 1%: factors that are shrunk almost to nothing. Random probes avoid the argument, because no table is chosen against them,
+and so their limit is a probability. `verify --recompute` now [solves for some of the variances](bugs/estimation/recomputation-shared-wide-code.md) without sampling.
+
 ## Open
 
 Exposures that are log-normal with a deviation of 2.5, on 6,000 rows and 1,200 × 1,200 levels, need about 38 iterations for each solution. That is 2,200 exchanges and 9 s

@@ -58,9 +58,7 @@ Eight Poisson models had 60 postcodes in 6 districts, 40 vehicles in 8 makes and
 
 ## What remains
 
-Two factors compare maxima at the other factor's present effects. In one model of 600 rows, that preferred a maximum whose restricted log likelihood is 0.5 lower.
-A comparison needs the exact determinant. In one Tweedie model of 600 rows, the dense form gives a factor 1.25 degrees of freedom at a lower dispersion, and the wide form gives it none.
-The exact gradient confirms the wide form's strength, so the strength and the dispersion appear to have two joint solutions. Both models are tests that are expected to fail.
+Two factors at first [compared maxima at the other factor's effects](bugs/estimation/maxima-of-two-factors.md), and [could not leave a variance of 0](bugs/estimation/hidden-small-variance.md).
 
 The sum of a shrunk wide term's levels is aliased with the intercept. At a strength of 1e-4, which uncentred slopes by a parent need, the proof's rounding
 term fails between 10 and 100 million claims, and the fit is refused. A constraint like that of `mrf`, with the variance of the mean added afterwards, would remove it.

@@ -48,6 +48,12 @@ def verify_on_frame(fit, frame):
     return fit.verify(convert_to_document(run_on_frame(program, Frame(frame))))
 
 
+def verify_refit(refit, frame):
+    """Omit the problems of the manifest, since that of `refit_on_sources` lists no blocks."""
+    problems = set(verify_on_frame(refit, frame)).difference(refit.verify())
+    return [problem for problem in problems if "blocks" not in problem]
+
+
 def refit_on_sources(fit, sources):
     """A source keeps its stored sums for the next refit."""
     program = refit_model(extract_saved_fit(fit.result), None)

@@ -119,7 +119,7 @@ class CoverageCounter:
         for index, factor in enumerate(self._design.factors):
             count, is_open = self._fallback_counts[factor.name], index in self._open_indices
             if is_open or factor.fallback_index is not None or factor.periods:
-                cause = _describe_replacement(factor, is_open)
+                cause = describe_replacement(factor, is_open)
                 entries.append(CoverageEntry("fallback", factor.name, count, cause))
         entries += (
             CoverageEntry("default", name, count, "with an unlisted key used the default")
@@ -147,7 +147,7 @@ def _name_lookup(node: Expression) -> str:
     return f"lookup({', '.join([*list_columns(node), *table])})"
 
 
-def _describe_replacement(factor: Factor, is_open: bool) -> str:
+def describe_replacement(factor: Factor, is_open: bool) -> str:
     average = "with an unseen level used the average level"
     if factor.fallback_index is None and (index := find_latest_period(factor)) is not None:
         later = f"of a later period used the latest period, {factor.levels[index]!r}"

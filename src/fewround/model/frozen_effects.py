@@ -68,6 +68,22 @@ def freeze_design(design: Design, coefficients: FloatArray) -> Design:
     )
 
 
+def list_frozen_lookups(roles: Roles) -> dict[str, Expression]:
+    """Return the lookup of each term that `freeze_design` has put in the offset, by its name."""
+    if not (roles.has_frozen_offset and roles.offset):
+        return {}
+    own_name, *names = f" + {roles.offset.name}".split(f" + {FROZEN_INPUT_PREFIX} ")
+    total, lookups = roles.offset.expression, {}
+    while names:
+        name, node = names.pop(), total
+        if own_name or names:
+            total, node = total.arguments
+        while node.operator != "lookup":
+            node = node.arguments[0]
+        lookups[name] = node
+    return lookups
+
+
 def freeze_specification(specification: ModelSpecification, design: Design) -> ModelSpecification:
     """Return `specification` without the wide terms of `design`, and their options."""
     formula = specification.formula

@@ -489,6 +489,7 @@ class WideFactor(Record, kw_only=True):
 class FrozenEffects(Record, kw_only=True):
     job_id: str  # of the full fit that estimated them
     refit_count: Count  # since then, with this one
+    unseen_row_counts: dict[str, Count] | None = None  # by term, of the labels that it lacks
 
 
 class WideSummary(Record, kw_only=True):
@@ -748,6 +749,8 @@ class RecomputationResult(Result, kw_only=True, tag="recompute"):
     model_standard_errors: list[float] | None = None  # the unit of drift, if errors are robust
     sketch_error: float | None = None
     pearson_chi2: float | None = None
+    moving_terms: list[str] | None = None  # of a wide fit: those whose strength is not stationary
+    frozen_deviance_error: float | None = None  # of frozen effects, against those of `predict`
 
 
 class RefusedResult(Record, kw_only=True):

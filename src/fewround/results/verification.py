@@ -41,6 +41,7 @@ EXACT_FIT_TOLERANCE = 1e-9  # relative to the largest coefficient
 STANDARD_ERROR_TOLERANCE = 0.01  # relative
 _SKETCH_DEVIATION_COUNT = 5.0  # by which the standard errors of two sketches may differ
 # The robust error of a level with one row is 0 at the pooled fit, so it has no relative error.
+_FROZEN_TOLERANCE = 1e-10  # relative; two sums of the same rows' deviances differ by rounding
 _NEGLIGIBLE_ERROR = 0.1  # in model-based standard errors
 DEVIANCE_RELATIVE_TOLERANCE = 1e-5
 DEVIANCE_ABSOLUTE_TOLERANCE = 0.02
@@ -313,6 +314,10 @@ def _check_recomputation(fit: FitResult, recomputation: RecomputationResult) -> 
     limit = DEVIANCE_RELATIVE_TOLERANCE * abs(deviance) + DEVIANCE_ABSOLUTE_TOLERANCE
     if not differences["deviance"] <= limit:
         yield f"The pooled deviance is {deviance:,.2f}, not {fit.deviance:,.2f}."
+    if terms := recomputation.moving_terms:
+        yield f"The strength of {abbreviate_names(terms)} is no stationary point of REML."
+    if not abs(error := recomputation.frozen_deviance_error or 0) <= _FROZEN_TOLERANCE * deviance:
+        yield f"The frozen effects are not those of `predict`: the deviances differ by {error:.3g}."
 
 
 def check_stored_sums(result: FitResult) -> Iterator[str]:

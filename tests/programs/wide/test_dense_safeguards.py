@@ -6,7 +6,7 @@ import pytest
 
 import fewround
 from fewround import RefusalError
-from tests.support.combinations import refit_on_sources
+from tests.support.combinations import refit_on_sources, verify_refit
 from tests.support.nested_models import create_nested_model, draw_nested_rows, measure_drift
 from tests.support.rows import create_source
 
@@ -43,9 +43,32 @@ def test_uncentred_slopes_of_a_parent_fit_with_many_claims():
     assert measure_drift(*fit_both_forms(rows, terms)) < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="nesting is checked after the merge")
 def test_fallback_takes_a_new_label_of_another_parent():
     rows = draw_nested_rows(0)
     fit = fewround.fit(rows, "claims ~ C(postcode, credibility=9, fallback=0, within=[district])")
     sources = [create_source(rows), create_source(rows[:20].assign(postcode=60, district=9))]
-    assert refit_on_sources(fit, sources).row_count == len(rows) + 20
+    assert refit_on_sources(fit, sources).result.row_count == len(rows) + 20
+
+
+@pytest.mark.parametrize("is_crossed", [False, True])
+def test_fallback_of_several_parents_has_the_result_of_the_dense_form(is_crossed):
+    rows, new_rows = draw_nested_rows(0), draw_nested_rows(1, 300)
+    new_rows["postcode"] = 60 + new_rows.district
+    model, sources = create_nested_model(rows, "claims", "age", is_crossed), [rows, new_rows]
+    formulas = (
+        formula.replace("C(postcode,", "C(postcode, fallback=0,")
+        for formula in (model.wide_formula, model.dense_formula)
+    )
+    wide, dense = (
+        refit_on_sources(fewround.fit(rows, formula), list(map(create_source, sources)))
+        for formula in formulas
+    )
+    assert measure_drift(wide, dense) < 0.05
+    assert verify_refit(wide, pd.concat(sources)) == []
+
+
+def test_label_of_two_parents_is_named_although_it_takes_the_fallback():
+    rows = draw_nested_rows(0)
+    fit = fewround.fit(rows, "claims ~ C(postcode, credibility=9, fallback=0, within=[district])")
+    with pytest.raises(RefusalError, match="The level 60 of"):
+        refit_on_sources(fit, [create_source(rows), create_source(rows[:20].assign(postcode=60))])

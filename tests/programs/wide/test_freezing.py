@@ -159,9 +159,6 @@ def test_freezing_needs_a_wide_factor():
         fewround.fit(ROWS, f"claims ~ {VEHICLE}", frozen_refits=1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a frozen refit does not count unseen labels"
-)
 def test_frozen_refit_reports_the_row_count_at_the_average_level():
     rows = ROWS.assign(postcode=ROWS.postcode.str[1:])
     unseen_rows = rows[:137].assign(postcode=rows.postcode[:137].str.removeprefix("0"))

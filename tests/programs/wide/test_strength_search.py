@@ -156,19 +156,17 @@ def measure_fixture_drift(file_name, response, terms, **options):
     return measure_drift(*(fewround.fit(rows, formula, **options) for formula in formulas))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="maxima are compared at the other factor's effects"
-)
 def test_two_factors_choose_the_higher_of_two_close_maxima():
     assert (
         measure_fixture_drift("counts.csv", "claims", f"year + {TRENDS}", exposure="years") < 0.05
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the strength and the dispersion have two solutions"
-)
 def test_two_factors_choose_the_dispersion_of_the_dense_form():
     options = {"family": "tweedie", "power": 1.4, "weights": "weight"}
     terms = "C(brand, credibility=auto) * bs(age, df=4)"
     assert measure_fixture_drift("costs.csv", "cost", terms, **options) < 0.05
+
+
+def test_small_variance_that_the_completion_hides_is_found():
+    check_wide_form(draw_nested_model(7175))

@@ -147,14 +147,8 @@ class Penalty:
 
     def start_strengths(self, saved: Mapping[str, Sequence[float]]) -> "Penalty":
         """Return the penalty whose estimated strengths start at the `saved` ones of their terms."""
-        remaining = {term: iter(strengths) for term, strengths in saved.items()}
-        strengths = (
-            next(remaining[group.term], group.strength)
-            if group.is_estimated and group.term in remaining
-            else group.strength
-            for group in self.groups
-        )
-        return self.replace_strengths(list(strengths))
+        pairs = zip(self.groups, match_strengths([x.term for x in self.groups], saved), strict=True)
+        return self.replace_strengths([(x.is_estimated and y) or x.strength for x, y in pairs])
 
     def fix_strengths(self) -> "Penalty":
         return replace(self, groups=tuple(replace(x, is_estimated=False) for x in self.groups))
@@ -223,6 +217,14 @@ class Penalty:
         coefficients = transform @ (self.to_parameters @ point)
         sums = (self.accumulation * point).sum(axis=1)  # BLAS can round equal rows differently
         return np.where(self.is_restricted, sums + 0.0, coefficients)
+
+
+def match_strengths(
+    terms: Sequence[str], saved: Mapping[str, Sequence[float]]
+) -> list[float | None]:
+    """Return the `saved` value of each strength, or None. `terms` has the term of each."""
+    remaining = {term: iter(saved.get(term, ())) for term in terms}
+    return [next(remaining[term], None) for term in terms]
 
 
 def is_penalized(design: Design) -> bool:

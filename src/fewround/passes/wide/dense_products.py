@@ -14,39 +14,44 @@ _CHUNK_ROW_COUNT = 8 * CHUNK_ROW_COUNT  # each chunk builds the table of each wi
 
 @dataclass(slots=True)
 class DenseProducts:
-    product: FloatArray  # its last entry is of the cells without a parameter
+    products: FloatArray  # the last entry of each row is of the cells without a parameter
     observation_count: int = 0
     deviance: float = 0.0
     pearson: float = 0.0
 
 
 class DenseProductsRequest(DesignRequest[DenseProducts], frozen=True):
-    """The score at `estimate`, or the observed information there times `direction`."""
+    """The score at `estimate`, or the information there times each row of `directions`."""
 
     estimate: FloatArray
-    direction: FloatArray | None = None
+    directions: FloatArray | None = None
+    is_expected: bool = False  # the information is otherwise the observed one
 
     @property
     def uses_column_cache(self) -> bool:
-        return self.direction is not None  # the score must come from the files
+        return self.directions is not None  # the score must come from the files
 
     def create_result(self) -> DenseProducts:
-        return DenseProducts(np.zeros(len(self.estimate) + 1))
+        count = 1 if self.directions is None else len(self.directions)
+        return DenseProducts(np.zeros((count, len(self.estimate) + 1)))
 
     def add_batch(self, result: DenseProducts, batch: EncodedBatch) -> None:
         for start in range(0, batch.row_count, _CHUNK_ROW_COUNT):
             rows = slice(start, min(start + _CHUNK_ROW_COUNT, batch.row_count))
             entries, weights, terms = evaluate_chunk(self.design, self.estimate, batch, rows)
-            addends, observed, _, deviance, pearson = terms
+            scores, observed, expected, deviance, pearson = terms
             result.observation_count += int(np.count_nonzero(weights))
             result.deviance += weights @ deviance
             result.pearson += weights @ pearson
-            if self.direction is not None:
-                padded = np.append(self.direction, 0.0)
-                addends = observed * sum(padded.take(key) * value for key, value in entries)
-            addends = addends * weights
-            for columns, value in entries:
-                if np.ndim(columns):
-                    result.product += np.bincount(columns, addends * value, len(result.product))
-                else:
-                    result.product[columns] += np.sum(addends * value)
+            for index, product in enumerate(result.products):
+                addends = scores
+                if self.directions is not None:
+                    padded = np.append(self.directions[index], 0.0)
+                    changes = sum(padded.take(key) * value for key, value in entries)
+                    addends = (expected if self.is_expected else observed) * changes
+                addends = addends * weights
+                for columns, value in entries:
+                    if np.ndim(columns):
+                        product += np.bincount(columns, addends * value, len(product))
+                    else:
+                        product[columns] += np.sum(addends * value)

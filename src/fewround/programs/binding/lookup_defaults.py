@@ -1,4 +1,4 @@
-"""Counts the rows that take the default of a table's `lookup()`."""
+"""Counts the rows that take the default of a table's `lookup()`, or of a frozen wide term."""
 
 from collections.abc import Iterable
 
@@ -6,11 +6,12 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.expressions.lookup_tables import read_column, summarize_table
-from fewround.expressions.lookups import KEY_STATES, create_key_test
+from fewround.expressions.lookups import KEY_STATES, create_default_test, create_key_test
 from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
 from fewround.model.design.design import Design, Factor, Roles
-from fewround.model.design.selection import list_role_inputs
+from fewround.model.design.selection import FROZEN_INPUT_PREFIX, list_role_inputs
 from fewround.model.formula.parser import Component
+from fewround.model.frozen_effects import list_frozen_lookups
 from fewround.programs.binding.levels import sum_by_level
 from fewround.protocol.exchange import ExchangeRunner, Steps
 from fewround.protocol.results import LookupDefault
@@ -42,7 +43,31 @@ def count_lookup_defaults(
                 raise _create_refusal(factor, unlisted_count)
             table = str(factor.expression.constants[1])
             entries.append(LookupDefault(table, factor.name, unlisted_count, listed_count))
-    return entries
+    return entries + (yield from _count_unseen_labels(design, run))
+
+
+def _count_unseen_labels(design: Design, run: ExchangeRunner) -> Steps[list[LookupDefault]]:
+    """Return an entry for each frozen term that scores a label without an effect of its own."""
+    tests = {
+        name: create_default_test(node)
+        for name, node in list_frozen_lookups(design.roles).items()
+        if node.constants[0] is not None
+    }
+    factors = tuple(
+        Factor(
+            name=name,
+            levels=(False, True, KEY_STATES[-1]),
+            expression=test,
+            missing_label=KEY_STATES[-1],
+        )
+        for name, test in tests.items()
+    )
+    rows = replace(design, polynomials={}, splines={})
+    totals = (yield from sum_by_level(rows, factors, run)) if factors else []
+    return [
+        LookupDefault(FROZEN_INPUT_PREFIX, name, round(row_counts[1]), round(row_counts[0]))
+        for name, (row_counts, *_) in zip(tests, totals, strict=True)
+    ]
 
 
 def _list_key_tests(expressions: Iterable[Expression]) -> list[Expression]:

@@ -10,7 +10,7 @@ from msgspec.structs import asdict
 from fewround.errors import RefusalError
 from fewround.model.design.aliases import create_indicator_design
 from fewround.model.design.design import Design, get_coefficient_transform
-from fewround.model.design.penalty import Penalty, create_penalty, is_penalized
+from fewround.model.design.penalty import Penalty, create_penalty, is_penalized, match_strengths
 from fewround.model.design.saved import convert_to_working, load_model
 from fewround.model.families.families import get_family
 from fewround.model.matrices import compute_semidefinite_root
@@ -156,11 +156,16 @@ def _load_penalty(
 
 def restore_strengths(penalty: Penalty, strengths: Mapping[str, Sequence[float]]) -> Penalty:
     """Return `penalty` with the saved `strengths` of each term."""
-    names = dict.fromkeys(group.term for group in penalty.groups)
-    values = [value for name in names for value in strengths.get(name, ())]
-    if names.keys() != strengths.keys() or len(values) != len(penalty.groups):
-        raise refuse_penalty("it has other terms")
-    return penalty.replace_strengths(values)
+    terms = [group.term for group in penalty.groups]
+    return penalty.replace_strengths(require_strengths(terms, strengths))
+
+
+def require_strengths(terms: Sequence[str], saved: Mapping[str, Sequence[float]]) -> list[float]:
+    """Like `match_strengths`, but refuse unless `saved` has exactly the strengths of `terms`."""
+    values = [value for value in match_strengths(terms, saved) if value is not None]
+    if not len(terms) == len(values) == sum(map(len, saved.values())):
+        raise _refuse_penalty("it has other terms")
+    return values
 
 
 def read_strengths(fit: dict[str, Any]) -> tuple[float, dict[str, list[float]]]:
@@ -168,11 +173,11 @@ def read_strengths(fit: dict[str, Any]) -> tuple[float, dict[str, list[float]]]:
     try:
         summary = msgspec.convert(fit.get("penalty"), PenaltySummary)
     except ValueError as error:
-        raise refuse_penalty(str(error)) from None
+        raise _refuse_penalty(str(error)) from None
     return summary.weight_total, summary.get_strengths()
 
 
-def refuse_penalty(problem: str) -> RefusalError:
+def _refuse_penalty(problem: str) -> RefusalError:
     message = f"The saved fit is damaged: its `penalty` is not that of its design ({problem})."
     return RefusalError("invalid_model", message)
 

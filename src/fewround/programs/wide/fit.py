@@ -207,7 +207,9 @@ def _describe_wide_factors(solution: WideSolution) -> WideSummary:
         factors=[
             WideFactor(
                 terms=[item.term.name for item in block.terms],
-                level_count=int(np.count_nonzero(block.row_counts)),
+                level_count=int(
+                    np.count_nonzero(block.row_counts[: len(block.terms[0].factor.levels)])
+                ),
             )
             for block in structure.blocks
         ],

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fewround.errors import RefusalError
 from fewround.model.design.saved import load_model
+from fewround.model.design.selection import FROZEN_INPUT_PREFIX
 from fewround.model.design.wide_terms import has_wide_terms, split_design
 from fewround.model.frozen_effects import freeze_design, freeze_specification, thaw_design
 from fewround.programs.inference.coefficients import describe_coefficients
@@ -53,7 +54,11 @@ def thaw_result(fit: FitResult, previous: SavedFit) -> FitResult:
     variances = np.square(saved.standard_errors)
     entries = describe_coefficients(only_wide, estimates, variances, is_shrunk[count:-1])
     frozen = saved.summary.frozen or FrozenEffects(job_id=previous.job_id, refit_count=0)
-    frozen = replace(frozen, refit_count=frozen.refit_count + 1)
+    unseen = [x for x in fit.lookup_defaults or () if x.table == FROZEN_INPUT_PREFIX]
+    row_counts = {x.key: x.default_row_count for x in reversed(unseen) if x.default_row_count}
+    frozen = replace(
+        frozen, refit_count=frozen.refit_count + 1, unseen_row_counts=row_counts or None
+    )
     penalty = fit.penalty
     if saved.credibility:
         penalty = penalty or PenaltySummary(
@@ -72,6 +77,7 @@ def thaw_result(fit: FitResult, previous: SavedFit) -> FitResult:
         coefficients=[*fit.coefficients, *entries],
         covariance_root=None,
         penalty=penalty,
+        lookup_defaults=[x for x in fit.lookup_defaults or () if x not in unseen] or None,
         wide=replace(saved.summary, dense_coefficient_count=count, frozen=frozen),
         manifest=replace(fit.manifest, refit=refit),
     )

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from scipy import sparse
 
-from fewround.model.design.penalty import Mask, PenaltyGroup
+from fewround.model.design.penalty import Mask, PenaltyGroup, match_strengths
 from fewround.model.matrices import transform_symmetric
 from fewround.programs.newton.objective import Objective
 from fewround.programs.wide.dense_aliases import AliasTerms, compute_alias_terms, create_empty_terms
@@ -169,9 +169,8 @@ def create_wide_objective(
 ) -> WideObjective:
     """A wide term's estimated strength is the `saved` one, or else 1 for `initialize_strengths`."""
     strengths = [group.strength for group in dense.penalty.groups] if dense.penalty else []
-    for term in (item.term for item in structure.terms if item.prior):
+    terms = [item.term for item in structure.terms if item.prior]
+    for term, start in zip(terms, match_strengths([x.name for x in terms], saved), strict=True):
         given = term.credibility
-        strengths.append(
-            given if isinstance(given, float | int) else (saved.get(term.name) or [1.0])[0]
-        )
+        strengths.append(given if isinstance(given, float | int) else start or 1.0)
     return WideObjective(dense, structure, np.array(strengths, np.float64))

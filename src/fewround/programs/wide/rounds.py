@@ -62,7 +62,12 @@ from fewround.programs.wide.steps import (
     compute_one_way_step,
     initialize_strengths,
 )
-from fewround.programs.wide.strengths import LinearModel, estimate_strengths, find_higher_maximum
+from fewround.programs.wide.strengths import (
+    LinearModel,
+    estimate_strengths,
+    find_higher_maximum,
+    reopen_variances,
+)
 from fewround.programs.wide.sums import WideSums, run_round, sum_information
 from fewround.protocol.aggregate import NO_SUMS, FloatArray
 from fewround.protocol.exchange import Steps
@@ -165,6 +170,7 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         self._cells = structure.cells
         self._is_precise = self._has_new_strengths = self._measures_rows = False
         self._restart_count = self._step_count = 0
+        self._has_reopened = False
         self._restarted_logs: FloatArray | None = None  # at the last search from other starts
         self._damping, self._step_limit = StrengthDamping(_STATIONARY_LOG_CHANGE), StepLimit()
         self._exact_steps, self._takes_exact_steps = ExactSteps(), False
@@ -342,7 +348,8 @@ class _WideSource(StepSource[WideIteration, WideStep]):
             found = estimate_strengths(posterior, information, model)
             changes = np.log(found.objective.strengths / objective.strengths)
         if np.abs(changes).max() <= limit:
-            found = self._restart_search(posterior, information, model)
+            found = yield from self._restart_search(posterior, information, model)
+            found = found or self._reopen_variances(posterior, information, model)
         elif ((damped := self._damping.damp_changes(changes)) != changes).any() or not found:
             objective = objective.replace_strengths(objective.strengths * np.exp(damped))
             found = create_posterior(objective, information)
@@ -352,16 +359,27 @@ class _WideSource(StepSource[WideIteration, WideStep]):
 
     def _restart_search(
         self, posterior: Posterior, information: Information, model: LinearModel
-    ) -> Posterior | None:
+    ) -> Steps[Posterior | None]:
         """Return the posterior at a higher maximum than the present, stationary strengths."""
         logs, earlier = np.log(posterior.objective.strengths), self._restarted_logs
         is_known = earlier is not None and np.abs(logs - earlier).max() < _RESTART_LOG_CHANGE
         if is_known or self._restart_count == _MAXIMUM_RESTART_COUNT:
             return None
         self._restarted_logs = logs
-        if found := find_higher_maximum(posterior, information, model):
+        if found := (yield from find_higher_maximum(posterior, information, model)):
             self._restart_count += 1
             self._damping = StrengthDamping(_STATIONARY_LOG_CHANGE)
+        return found
+
+    def _reopen_variances(
+        self, posterior: Posterior, information: Information, model: LinearModel
+    ) -> Posterior | None:
+        """Search once more for the variances that may not be 0, and without the completion."""
+        if self._has_reopened or not (found := reopen_variances(posterior, information, model)):
+            return None
+        self._has_reopened, self._damping = True, StrengthDamping(_STATIONARY_LOG_CHANGE)
+        if self._is_crossed:
+            self._start_exact_steps()
         return found
 
     def _correct_traces(

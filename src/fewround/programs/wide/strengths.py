@@ -13,8 +13,10 @@ from typing import Any
 import numpy as np
 
 from fewround.model.matrices import invert_nearly_diagonal, transform_symmetric
+from fewround.passes.wide.level_sums import FULL_MANTISSA_BITS
 from fewround.programs.newton.credibility_dispersion import FitFigures, estimate_dispersion
 from fewround.programs.newton.strength_search import CRITERION_TOLERANCE, Criterion, StrengthSearch
+from fewround.programs.wide.exact_curvature import ExactCurvature
 from fewround.programs.wide.fisher_scoring import FisherScoring
 from fewround.programs.wide.information import Information
 from fewround.programs.wide.level_solver import SingularMatrixError
@@ -22,16 +24,26 @@ from fewround.programs.wide.objective import WideObjective
 from fewround.programs.wide.posterior import Posterior, create_posterior
 from fewround.programs.wide.refusals import create_strength_refusal
 from fewround.programs.wide.structure import Block
+from fewround.programs.wide.sums import multiply_cross_table
 from fewround.protocol.aggregate import FloatArray
+from fewround.protocol.exchange import Steps
 
 _STRENGTH_RANGE = (1e-12, 1e5)  # as multiples of the mean information of a term's coefficients
 _DENSE_STRENGTH_RANGE = (1e-13, 1e5)  # a smooth's mean is that of its smoothest curve
 # Of the log information: a bound for all rows, and the root mean square.
 _MODELLED_CHANGE, _MODELLED_MEAN_CHANGE = 10.0, 0.3
-# As multiples of that mean information: those that shrink almost nothing, unless they are singular.
+# As multiples of the median information: those that shrink almost nothing, unless singular.
 _WEAK_STRENGTHS = (1e-10, 1e-8, 1e-6, 1e-3)
 _MAXIMUM_GRADIENT_SHARE = 0.05  # of a term's degrees of freedom; about the log strength's error
-_HIGHER_MAXIMUM_MARGIN = 0.01  # of the criterion
+# Of the criterion: the gain of a higher maximum, and the loss beyond which the other factor's
+# effects are not fitted to compare it.
+_HIGHER_MAXIMUM_MARGIN, _COMPARED_MAXIMUM_MARGIN = 0.01, 10.0
+_COMPARISON_TOLERANCE = 1e-2  # of a solution, whose square is the error of the gain
+# Degrees of freedom as shares of a term's rank. Below the first, no coefficient reaches 0.05
+# standard errors. A doubtful variance of 0 is searched again from the second.
+_NEGLIGIBLE_SHARE, _REOPENED_SHARE = 2e-4, 0.1
+# The relative errors of a gradient at a variance of 0, in degrees of freedom for each row.
+_COMPLETION_MARGIN, _DISPERSION_MARGIN, _MAXIMUM_MARGIN = 2.0, 4.0, 0.5
 _SCORED_LOG_STEP_RANGE, _NEAR_LOG_STEP = (-3.0, 5.0), 0.05
 _ALTERNATION_LIMIT = 20
 _MAXIMUM_GAIN, _MAXIMUM_LOG_STEP = 5.0, 0.5  # of one extrapolation of the log dispersion
@@ -106,7 +118,7 @@ def estimate_strengths(
 
 def find_higher_maximum(
     posterior: Posterior, information: Information, model: LinearModel
-) -> Posterior | None:
+) -> Steps[Posterior | None]:
     """Return the posterior at a higher maximum than the nearest, if another start reaches one.
 
     Each search keeps the effects of the other factor. The completion depends on the dense
@@ -118,26 +130,72 @@ def find_higher_maximum(
         if objective.mark_estimated_strengths(block).any():
             initial = Posterior(objective, information.complete_blocks(objective, block))
             likelihood = _Likelihood(initial, information, model, dispersion, block)
-            if found := likelihood.find_higher_posterior():
+            if found := (yield from likelihood.find_higher_posterior()):
                 return create_posterior(found.objective, information)
     return None
+
+
+def reopen_variances(
+    posterior: Posterior, information: Information, model: LinearModel
+) -> Posterior | None:
+    """Return the posterior with a small variance for each term whose variance of 0 is in doubt.
+
+    At 0, probes do not resolve the completion's error in the gradient. A Pearson dispersion falls
+    as a variance rises, so both can have a second solution, which a dense fit reaches first.
+    """
+    objective, point = posterior.objective, model.find_minimum(posterior)
+    figures, row_count = (
+        model.describe_fit(posterior, point),
+        objective.dense.totals.observation_count,
+    )
+    if not (dispersion := estimate_dispersion(objective.dense, figures)) > 0:
+        return None
+    margins = np.zeros(len(objective.ranks))
+    if len(objective.structure.blocks) == 2:
+        margins += _COMPLETION_MARGIN * posterior.degrees_of_freedom / row_count
+    lowered = figures._replace(pearson=figures.pearson / 2)
+    if estimate_dispersion(objective.dense, lowered) < dispersion:
+        margins += _DISPERSION_MARGIN * objective.ranks / row_count
+    degrees_of_freedom = objective.ranks - posterior.traces
+    gradient = _compute_gradient(posterior, point, dispersion)
+    is_doubtful = (
+        (objective.is_estimated & ~objective.is_smooth & (margins > _NEGLIGIBLE_SHARE))
+        & (degrees_of_freedom < _NEGLIGIBLE_SHARE * objective.ranks)
+        & (degrees_of_freedom > 100 * estimate_trace_rounding(objective, information))
+        & (gradient > -np.minimum(margins, _MAXIMUM_MARGIN) * degrees_of_freedom)
+    )
+    if not is_doubtful.any():
+        return None
+    ratios = np.where(is_doubtful, degrees_of_freedom / (_REOPENED_SHARE * objective.ranks), 1.0)
+    return create_posterior(objective.replace_strengths(objective.strengths * ratios), information)
 
 
 def check_stationary_strengths(
     posterior: Posterior, information: Information, estimate: FloatArray, dispersion: float
 ) -> None:
     """Refuse final strengths at which a limit or a singular matrix has stopped the search."""
-    objective = posterior.objective
-    degrees_of_freedom = objective.ranks - posterior.traces
-    squares = estimate @ multiply_each_penalty(objective, estimate) / dispersion
-    shares = (squares - degrees_of_freedom) / np.maximum(degrees_of_freedom, 1.0)
+    if names := list_moving_terms(posterior, information, estimate, dispersion):
+        raise create_strength_refusal(names)
+
+
+def list_moving_terms(
+    posterior: Posterior, information: Information, estimate: FloatArray, dispersion: float
+) -> list[str]:
+    """Return the terms whose estimated strength is no stationary point of the criterion."""
+    objective, gradient = posterior.objective, _compute_gradient(posterior, estimate, dispersion)
+    shares = gradient / np.maximum(objective.ranks - posterior.traces, 1.0)
     has_no_variance = (
         np.log(objective.strengths) > list_log_limits(objective, information)[:, 1] - 1
     )
     errors = np.where(has_no_variance, shares, np.abs(shares)) * objective.is_estimated
     is_moving = (errors > _MAXIMUM_GRADIENT_SHARE).tolist()
-    if names := list(dict.fromkeys(compress(objective.strength_names, is_moving))):
-        raise create_strength_refusal(names)
+    return list(dict.fromkeys(compress(objective.strength_names, is_moving)))
+
+
+def _compute_gradient(posterior: Posterior, point: FloatArray, dispersion: float) -> FloatArray:
+    squares = point @ multiply_each_penalty(posterior.objective, point)
+    overlaps = np.zeros((len(squares), len(squares)))  # only the Hessian has them
+    return differentiate_criterion(posterior, squares, overlaps, dispersion)[0]
 
 
 def _maximize_likelihood(
@@ -188,7 +246,7 @@ class _Likelihood(StrengthSearch):
         criterion = self.find_local_maximum(self._get_logs(self._initial))
         return self._initial if criterion is None else self._create_posterior(criterion.logs)
 
-    def find_higher_posterior(self) -> Posterior | None:
+    def find_higher_posterior(self) -> Steps[Posterior | None]:
         if (nearest := self.find_local_maximum(self._get_logs(self._initial))) is None:
             return None
         objective = self._initial.objective
@@ -198,9 +256,41 @@ class _Likelihood(StrengthSearch):
         starts = (start[self._is_estimated] for start in starts)
         if (start := next((x for x in starts if self._evaluate_likelihood(x)), None)) is None:
             return None
-        best = self.find_highest_maximum(nearest, start, is_smooth[self._is_estimated])
-        is_higher = best.value < nearest.value - _HIGHER_MAXIMUM_MARGIN
-        return self._create_posterior(best.logs) if is_higher else None
+        maxima = [nearest]
+        for logs in self._list_starts(start, is_smooth[self._is_estimated]):
+            other = self.find_local_maximum(logs, min(maxima, key=lambda item: item.value))
+            if other and all(abs(other.value - x.value) > _HIGHER_MAXIMUM_MARGIN for x in maxima):
+                maxima += [other] * (other.value < nearest.value + _COMPARED_MAXIMUM_MARGIN)
+        values = [item.value for item in maxima]
+        for index, item in enumerate(maxima if maxima[1:] and self._information.blocks[1:] else ()):
+            values[index] += yield from self._measure_other_factor(item.logs)
+        is_higher = min(values) < values[0] - _HIGHER_MAXIMUM_MARGIN
+        return self._create_posterior(maxima[int(np.argmin(values))].logs) if is_higher else None
+
+    def _measure_other_factor(self, logs: FloatArray) -> Steps[float]:
+        """Return the change of the criterion at `logs` if the other factor's effects are free.
+
+        The deviance is exact for the model. The determinant is that of the completion.
+        """
+        posterior, model, information = self._create_posterior(logs), self._model, self._information
+        objective, structure = posterior.objective, posterior.objective.structure
+        try:
+            joint = create_posterior(objective, information)
+        except SingularMatrixError:
+            return math.inf
+        index = int(self._block is structure.blocks[1])
+        own, other = (structure.blocks[x].parameters for x in (index, 1 - index))
+        point = model.find_minimum(posterior)
+        change, residual = (point - model.origin)[:, None], np.zeros((structure.size, 1))
+        residual[other, 0] = (model.score - objective.multiply_penalty(point))[other]
+        residual[other] -= information.blocks[1 - index].border @ change[: structure.dense_count]
+        residual[other] -= yield from multiply_cross_table(
+            structure, information, index, change[own], FULL_MANTISSA_BITS
+        )
+        curvature = ExactCurvature(objective, information, joint.curvature)
+        step = yield from curvature.solve(residual, _COMPARISON_TOLERANCE)
+        decrease = float(np.vdot(residual, step)) / self._dispersion
+        return joint.log_determinant - posterior.log_determinant - decrease
 
     def _get_logs(self, posterior: Posterior) -> FloatArray:
         return np.log(posterior.objective.strengths[self._is_estimated])

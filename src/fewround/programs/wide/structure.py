@@ -12,9 +12,13 @@ from msgspec import structs
 from scipy import sparse
 
 from fewround.errors import RefusalError, abbreviate_names
-from fewround.model.design.design import Design, Factor, Term
+from fewround.model.design.design import Design, Factor, Input, Term
 from fewround.model.design.wide_terms import DesignSplit, IndexArray
+from fewround.model.formula.parser import Component
+from fewround.passes.binding.levels import InputQuery
 from fewround.passes.wide.level_counts import LevelCounts, LevelCountsRequest
+from fewround.programs.binding.column_statistics import summarize_inputs
+from fewround.programs.binding.levels import create_observed_factor, match_saved_forms
 from fewround.programs.wide.level_priors import LevelPrior, create_level_prior
 from fewround.programs.wide.level_solver import SparseMatrix
 from fewround.properties import cached_property
@@ -157,26 +161,61 @@ def bind_structure(split: DesignSplit, constant: FloatArray) -> Steps[WideStruct
         groups.setdefault(term.wide.group if term.wide else "", []).append(term)
     terms = [term for group in groups.values() for term in group]
     factors = tuple(split.design.factors[term.factor_indices[0]] for term in terms)
-    design = structs.replace(split.dense, factors=factors, variables=(), terms=())
     indices = iter(range(len(terms)))
     block_indices = tuple(tuple(next(indices) for _ in group) for group in groups.values())
-    result = yield from _count_levels(LevelCountsRequest(design, block_indices))
+    result, counted = yield from _count_nested_levels(split.dense, factors, block_indices)
     blocks: list[Block] = []
     start = len(split.dense_indices)
     for counts, (first, *others) in zip(result.counts, block_indices, strict=True):
         items = []
         for index in (first, *others):
-            parents = np.where(counts[0] > 0, np.arange(len(counts[0])), -1)
+            levels = np.arange(len(counts[0]))
+            levels[len(factors[first].levels) :] = factors[first].fallback_index or 0
+            parents = np.where(counts[0] > 0, levels, -1)
             if index != first:
-                parents = _find_parents(factors[first], factors[index], result.parents[str(index)])
+                parents = _find_parents(counted[first], factors[index], result.parents[str(index)])
             item = _create_term(split.design, terms[index], factors[index], parents, counts, start)
             items.append(item)
             start = item.parameters.stop
         offset = blocks[0].levels.stop if blocks else 0
-        levels = slice(offset, offset + len(counts[0]))
-        blocks.append(Block(factors[first], tuple(items), counts[0], levels))
+        span = slice(offset, offset + len(counts[0]))
+        blocks.append(Block(counted[first], tuple(items), counts[0], span))
     cells = np.sort(np.array(list(result.cells), np.float64))
     return WideStructure(split, tuple(blocks), cells, constant)
+
+
+def _count_nested_levels(
+    dense: Design, factors: tuple[Factor, ...], blocks: tuple[tuple[int, ...], ...]
+) -> Steps[tuple[LevelCounts, list[Factor]]]:
+    """Return the counts, and the factors whose levels they have.
+
+    If a fallback has rows of several parents, its block has a level for each label that it takes.
+    """
+    design, counted = structs.replace(dense, factors=factors, variables=(), terms=()), list(factors)
+    result = yield from _count_levels(LevelCountsRequest(design, blocks))
+    for first, *others in blocks:
+        fallback_index = factors[first].fallback_index
+        levels = (
+            [int(str(pair)) // len(factors[index].levels) for pair in result.parents[str(index)]]
+            for index in (others if fallback_index is not None else ())
+        )
+        if any(item.count(fallback_index or 0) > 1 for item in levels):
+            counted[first] = yield from _separate_fallback(dense, factors[first])
+    if counted != list(factors):
+        design = structs.replace(design, factors=tuple(counted))
+        result = yield from _count_levels(LevelCountsRequest(design, blocks))
+    return result, counted
+
+
+def _separate_fallback(dense: Design, factor: Factor) -> Steps[Factor]:
+    """Return `factor` with a further level for each label of the rows that takes its fallback."""
+    item, missing_label = Input(factor.name, factor.expression), factor.missing_label
+    query = InputQuery(item, "factor", missing_label is not None)
+    statistics = yield from summarize_inputs(dense.specification, dense.roles, [query])
+    component = Component(name=factor.name, expression=item.expression, missing_label=missing_label)
+    observed = create_observed_factor(component, statistics.factors[factor.name])
+    labels = dict.fromkeys((*factor.levels, *match_saved_forms(observed, factor).levels))
+    return structs.replace(factor, levels=tuple(labels))
 
 
 def _count_levels(request: LevelCountsRequest) -> Steps[LevelCounts]:

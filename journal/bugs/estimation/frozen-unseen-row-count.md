@@ -1,0 +1,8 @@
+# A frozen refit did not count the rows of unknown labels
+
+- **Found by:** an independent tester (a model); it was a known issue.
+- **Showed:** 137 rows whose postcodes had lost a leading zero were scored at the average level, and nothing said so.
+- **Cause:** Only the defaults of a user's tables were counted, and frozen effects are a lookup in the offset.
+- **Fix:** The same exchange counts the rows that take the default of each frozen term. They are saved as `wide.frozen.unseen_row_counts`, and printed as `predict` prints them.
+- **Cost:** One more exchange in a frozen refit. With stored sums it reads only the new files.
+- **Test:** `test_frozen_refit_reports_the_row_count_at_the_average_level`.
