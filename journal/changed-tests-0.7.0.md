@@ -106,9 +106,14 @@ Holds are no longer part of results:
 - `results/export/test_workbook.py`: the row just above the step at 7.35 is 7.3500000000001 instead of the adjacent float, since the workbook's rows must differ for a spreadsheet.
 - `results/test_scoring.py`: a formula after a tab gets a second apostrophe, since a tab may start a cell.
 - `tabular/test_table_files.py`: the file with `1.125` has a second column. A file of one column has no delimiter that shows its decimal mark, and a new test requires its refusal.
+- `programs/attachments/test_claim_roles.py`, `test_combined_models.py` and `results/export/test_workbook.py`: three severities of a product are now `I(x / 1)` instead of `x`, which may be a total. The former
+  response of the first is now among those that must be refused.
+- `results/export/test_workbook.py`: in `test_rounded_query_has_no_price_outside_the_domain_of_a_term`, the value 99 beyond the curve of `log(x)` must now have no price.
+- The former xfail tests of a stored total, a cycle's gaps, a curve's ends, an overflow and a manifest list have more cases, which include their former ones.
 
 ## Wide factors
 
+- `test_fallback_takes_a_new_label_of_another_parent` lost its xfail mark, and reads the row count from the fit's `result`, since a `Fit` has no such attribute.
 - `test_refit_in_which_every_graph_label_is_new_is_verified` lost its xfail mark.
 - `support/portfolios.py` passes a start as a `SavedFit`, as the product does, and no longer as a whole result. No expectation changed.
 
