@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from fewround.block_ids import pack_ids
 from fewround.coordinator.commits.ordering import check_order, describe_options
+from fewround.coordinator.foreground import run_in_foreground
 from fewround.coordinator.history.reverts import find_reverted_columns, load_reverts
 from fewround.coordinator.inventories.replica_cache import ReplicaCache
 from fewround.coordinator.shared.resolver import SharedCommit
@@ -96,8 +97,8 @@ async def commit_dataset(
     if snapshot_id := await _find_unnamed_repetition(repository, dataset, request):
         return create_unchanged_outcome(dataset, snapshot_id)
     try:
-        statement = await asyncio.to_thread(_check_statement, dataset, request)
-        request = await asyncio.to_thread(normalize_request, request)
+        statement = await run_in_foreground(_check_statement, dataset, request)
+        request = await run_in_foreground(normalize_request, request)
     except BacklogError as error:
         outcome = create_unchanged_outcome(dataset, dataset.latest_snapshot)
         return replace(outcome, status="refused", obstacles=[error.obstacle])
@@ -115,27 +116,27 @@ async def commit_dataset(
     # Every step takes time for each changed file, and a first commit can have millions.
     changes = await cache.compare_disks(repository, name, inventories)
     paths = await cache.index_paths(name, changes.blocks)
-    stated = statement.deliveries or [await asyncio.to_thread(describe_options, name, request)]
+    stated = statement.deliveries or [await run_in_foreground(describe_options, name, request)]
     reverts = await load_reverts(repository, cache.reverted_blocks, changes, stated)
     deliveries, resolution = (
-        await asyncio.to_thread(adapt_deliveries, stated, reverts),
+        await run_in_foreground(adapt_deliveries, stated, reverts),
         Resolution(),
     )
     if not statement.deliveries:
-        resolution = await asyncio.to_thread(resolve, request, changes, paths)
+        resolution = await run_in_foreground(resolve, request, changes, paths)
         if not resolution.obstacles:
-            obstacles = await asyncio.to_thread(_check_removals, deliveries[0], changes)
+            obstacles = await run_in_foreground(_check_removals, deliveries[0], changes)
             resolution = dataclasses.replace(resolution, obstacles=obstacles)
         deliveries = [resolution.delivery] if resolution.delivery else []
-    candidate = await asyncio.to_thread(
+    candidate = await run_in_foreground(
         create_candidate, deliveries, resolution.block_tables, changes, paths, request.expect_rows
     )
     is_listed = statement.deliveries or request.files is not None
     if is_listed and has_tables(dataset, inventories):
         arguments = changes.replicas.dataset, candidate.changes.blocks, inventories
-        if matched := await asyncio.to_thread(match_tables, *arguments):
+        if matched := await run_in_foreground(match_tables, *arguments):
             resolution = dataclasses.replace(resolution, tables=matched.tables)
-            candidate = await asyncio.to_thread(
+            candidate = await run_in_foreground(
                 create_candidate,
                 deliveries,
                 matched.block_tables,
@@ -144,8 +145,8 @@ async def commit_dataset(
                 request.expect_rows,
             )
     if shared:
-        candidate = await asyncio.to_thread(shared.attach_sources, candidate, changes.blocks)
-    difference = await asyncio.to_thread(
+        candidate = await run_in_foreground(shared.attach_sources, candidate, changes.blocks)
+    difference = await run_in_foreground(
         _create_difference, request, deliveries, resolution, changes, candidate
     )
     order = await check_order(repository, stated, reverts, difference)
@@ -157,10 +158,10 @@ async def commit_dataset(
     )
     comparison, change = RowComparison(obstacles), None
     if not obstacles:
-        change = await asyncio.to_thread(SchemaChange, difference)
+        change = await run_in_foreground(SchemaChange, difference)
         comparison = RowComparison(
             _check_resolved_parent(difference, change.has_stated_change)
-            or await asyncio.to_thread(list, change.find_obstacles())
+            or await run_in_foreground(list, change.find_obstacles())
         )
     # A table's metadata states its partition values, so its directories' names are not checked.
     checks_spellings = not (comparison.obstacles or (shared and shared.listed.listing.table))
@@ -199,9 +200,9 @@ async def commit_dataset(
         )
         for record in statement.records[-1:]
     )
-    members = await asyncio.to_thread(_list_next_members, difference)
+    members = await run_in_foreground(_list_next_members, difference)
     location = (
-        await asyncio.to_thread(shared.update_location, candidate.changes, changes.blocks)
+        await run_in_foreground(shared.update_location, candidate.changes, changes.blocks)
         if shared
         else None
     )
@@ -224,10 +225,10 @@ async def commit_dataset(
     comparison.record_commit()
     cache.record_commit(name, candidate.changes, candidate.paths)
     await record_members(repository, name, inventories)
-    block_count = await asyncio.to_thread(candidate.changes.count_under_replicated)
+    block_count = await run_in_foreground(candidate.changes.count_under_replicated)
     missing_count = None
     if block_count and not shared:
-        missing_count = await asyncio.to_thread(candidate.changes.count_missing) or None
+        missing_count = await run_in_foreground(candidate.changes.count_missing) or None
     keys = await cache.find_single_zone_blocks(candidate.changes, zones, dataset)
     return replace(
         outcome,

@@ -21,6 +21,7 @@ import zstandard
 from msgspec.structs import replace
 
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.foreground import run_in_foreground
 from fewround.limits import (
     MAXIMUM_DELIVERY_BYTES,
     MAXIMUM_DELIVERY_CHANGE_COUNT,
@@ -55,7 +56,7 @@ class Uploads:
                 f"An upload has at most {MAXIMUM_UPLOAD_BYTES:,} bytes, not {len(content):,}. "
                 "Split the file into segments.",
             )
-        self._segments.put_value(digest, await asyncio.to_thread(_compress, digest, content))
+        self._segments.put_value(digest, await run_in_foreground(_compress, digest, content))
 
     async def handle_request(
         self,
@@ -101,7 +102,7 @@ class Uploads:
                 await stack.enter_async_context(self._large_request_lock)
             contents = [self._get_segments(file.digests) for file in files]
             try:
-                decoded = await asyncio.to_thread(_decode_files, files, contents)
+                decoded = await run_in_foreground(_decode_files, files, contents)
                 whole = replace(request, deliveries=request.deliveries + decoded, delivery_files=())
             except ValueError as error:
                 raise ApiError("invalid_request", str(error)) from None

@@ -19,6 +19,7 @@ from fewround.coordinator.http.route_table import JOB_PARAMETERS, READ_METHODS, 
 from fewround.coordinator.leadership.leader import Access, Leader
 from fewround.coordinator.leadership.service import Coordinator
 from fewround.coordinator.result_memory import DECODING_FACTOR, reserve_transfer
+from fewround.node import shield_operation
 from fewround.protocol.responses import ErrorDetails, ErrorResponse
 from fewround.store.audit_lines import AuditLine, is_decision
 from fewround.store.client_requests import ClientRequest, attribute_writes, compute_receipt_id
@@ -212,6 +213,7 @@ def require_leader(route: Route, access: Access) -> Handler:
                 response = await _handle_write(request, route, leader)
             else:
                 response = await route.handler(request, leader)
+            confirmation = shield_operation(leader.repository.confirm_leadership())
             if leader.is_serving and (access is Access.CURRENT or route.may_write):
                 await _wait_for_quorum(request, route, leader)
             if not route.may_write:  # it may have waited for an hour
@@ -220,7 +222,8 @@ def require_leader(route: Route, access: Access) -> Handler:
         except Exception:  # an error such as "not found" is a statement about the state too
             await _confirm_leadership(leader)
             raise
-        await _confirm_leadership(leader)
+        await confirmation  # it has overlapped the wait for the quorum
+        leader.check_serving(Access.NONE)
         return response
 
     return handle_request

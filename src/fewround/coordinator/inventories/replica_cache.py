@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Mapping, Set
 
+from fewround.coordinator.foreground import run_in_foreground
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.path_index import PathIndex
 from fewround.datasets.replicas import ReplicaIndex
@@ -44,10 +45,10 @@ class ReplicaCache:
             previous = self._changes.get(name)
             known = previous.replicas if previous else None
             assert dataset
-            replicas = await asyncio.to_thread(
+            replicas = await run_in_foreground(
                 ReplicaIndex, dataset, inventories, known, latest.entries
             )
-            changes = await asyncio.to_thread(
+            changes = await run_in_foreground(
                 DiskChanges, replicas, latest, committed_ids, previous
             )
             self._changes[name] = changes
@@ -65,14 +66,14 @@ class ReplicaCache:
             self._single_zone.pop(dataset.name, None)
             return None
         previous = self._single_zone.get(dataset.name)
-        blocks = await asyncio.to_thread(SingleZoneBlocks, changes, zones, previous)
+        blocks = await run_in_foreground(SingleZoneBlocks, changes, zones, previous)
         self._single_zone[dataset.name] = blocks
         return blocks.keys
 
     async def index_paths(self, name: str, blocks: PackedBlocks[HeldBlock]) -> PathIndex:
         paths = self._paths.get(name)
         if paths is None or paths.blocks is not blocks:
-            paths = self._paths[name] = await asyncio.to_thread(PathIndex, blocks, paths)
+            paths = self._paths[name] = await run_in_foreground(PathIndex, blocks, paths)
         return paths
 
     def record_commit(self, name: str, changes: DiskChanges, paths: PathIndex) -> None:

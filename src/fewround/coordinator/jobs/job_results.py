@@ -13,6 +13,7 @@ from fewround.coordinator import catalog, metrics
 from fewround.coordinator.access.tokens import Submitter
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.foreground import run_in_foreground
 from fewround.coordinator.jobs.execution import Execution
 from fewround.coordinator.jobs.job_lock import JobLock
 from fewround.coordinator.manifests.assignments import LogHead, prepare_log
@@ -53,7 +54,7 @@ class JobResults:
     async def save_result(self, status: JobStatus, execution: Execution, result: Result) -> None:
         async with self._assignment_lock.acquire(status.kind):
             log_id, head = self._assignment_logs.get(status.dataset, ("", LogHead()))
-            saved = await asyncio.to_thread(
+            saved = await run_in_foreground(
                 create_saved_result, result, execution.records, execution.snapshot, head
             )
             log_id = status.job_id if 0 in saved.entries else log_id
@@ -152,7 +153,7 @@ class JobResults:
             assignments = await catalog.load_assignments(
                 self._repository, status, self._block_lists
             )
-            return await asyncio.to_thread(
+            return await run_in_foreground(
                 create_expansion, saved, listed, assignments, status.assignment_indices
             )
 

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fewround.coordinator.access.tokens import Submitter
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.foreground import run_in_foreground
 from fewround.coordinator.jobs.service import JobService
 from fewround.coordinator.models import decisions, records
 from fewround.coordinator.models.decisions import FitPlan
@@ -124,7 +125,7 @@ class ModelJobs:
             return decisions.describe_unsuccessful_job(plan.model, target, job)
         async with reserve_decoding(await repository.measure_result(job.job_id), run.priority):
             content = await self._jobs.load_result(job.job_id, "compact")
-            fit = await asyncio.to_thread(_verify_fit, plan, job.job_id, content)
+            fit = await run_in_foreground(_verify_fit, plan, job.job_id, content)
             del content
         if isinstance(fit, str):
             fields = {"status": "refused", "job_id": job.job_id, "message": fit}

@@ -34,6 +34,7 @@ from fewround.coordinator.commits.transaction import RowComparison
 from fewround.coordinator.connections.queries import WorkerQueries
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.foreground import run_in_foreground
 from fewround.datasets.difference import Difference
 from fewround.datasets.repeats import ComparedChange, report_repeats
 from fewround.datasets.schema_rule import SchemaChange
@@ -213,7 +214,7 @@ class HashSampleCollector:
             if restored.index.runs:
                 state = await self._cache.add_samples(name, state, restored.index)
             choice = None
-            if not identity and (choice := await asyncio.to_thread(_choose_by_kept, state, change)):
+            if not identity and (choice := await run_in_foreground(_choose_by_kept, state, change)):
                 identity = choice.identity
             exchanges.on_start, searches = options.on_read, identity != "none"
             search = KeptHashSearch(state.index, change.dropped)
@@ -227,7 +228,7 @@ class HashSampleCollector:
                 pairs = await search_kept_blocks(kept_source, request, change, new.index, state)
         finally:
             self._start_idle_task(name, self._save_when_idle(driver, name))
-        if obstacles := await asyncio.to_thread(options.check_conversions, new.mistyped):
+        if obstacles := await run_in_foreground(options.check_conversions, new.mistyped):
             return RowComparison(obstacles)
 
         @search.session.verify_on_exit()
@@ -263,7 +264,7 @@ class HashSampleCollector:
             self._start_idle_task(name, self._save_when_idle(driver, name))
 
         with search.session:
-            return await asyncio.to_thread(compare_samples)
+            return await run_in_foreground(compare_samples)
 
     def prepare_index(
         self,

@@ -18,6 +18,7 @@ from fewround.coordinator.core.exchange import ExchangeRun
 from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import JobFailedError
+from fewround.coordinator.foreground import run_in_foreground
 from fewround.errors import RefusalError, abbreviate_names
 from fewround.mapped_arrays import MappingCorruptionError
 from fewround.passes.row_hashes import HashRequest
@@ -109,7 +110,7 @@ class HashExchanges:
         self, request: HashRequest, blocks: Sequence[HeldBlock]
     ) -> dict[str, HashSample]:
         aggregate = await self._run_exchange(request, {block.id: block for block in blocks})
-        samples = await asyncio.to_thread(_join_samples, blocks, aggregate.samples)
+        samples = await run_in_foreground(_join_samples, blocks, aggregate.samples)
         if len(samples) < len(blocks):
             block = next(block for block in blocks if block.id not in samples)
             raise HashingError(

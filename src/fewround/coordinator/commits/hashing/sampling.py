@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from fewround.coordinator.commits.hashing.exchanges import HashSampleSource, iterate_groups
 from fewround.coordinator.commits.hashing.index_cache import SnapshotIndex
+from fewround.coordinator.foreground import run_in_foreground
 from fewround.datasets.partition_spellings import create_partition_filter
 from fewround.datasets.repeats import (
     ComparedChange,
@@ -56,13 +57,12 @@ class BlockHashSamples:
         groups = iterate_groups(blocks, request.maximum_hash)
         indexing: asyncio.Future[None] | None = None  # it overlaps the next exchange
         try:
-            while group := await asyncio.to_thread(next, groups, None):
+            while group := await run_in_foreground(next, groups, None):
                 if samples := await source.collect_samples(request, group):
                     if indexing:
                         await asyncio.shield(indexing)
-                    indexing = asyncio.create_task(
-                        asyncio.to_thread(self._add_samples, samples, group)
-                    )
+                    run = run_in_foreground if len(group) < _BATCH_SIZE else asyncio.to_thread
+                    indexing = asyncio.create_task(run(self._add_samples, samples, group))
         finally:
             if indexing:
                 await asyncio.shield(indexing)
@@ -133,11 +133,11 @@ async def search_kept_blocks(
         is_kept = block.row_count > 0 and key not in change.dropped
         return is_kept and (has_key or may_overlap(block.path))
 
-    if not (hashes := await asyncio.to_thread(list_hashes)):
+    if not (hashes := await run_in_foreground(list_hashes)):
         return set()
     request = replace(template, search_hashes=tuple(sorted(set().union(*hashes.values()))))
     paths = (change.blocks[key].path for key in hashes)
-    may_overlap = await asyncio.to_thread(create_partition_filter, paths)
+    may_overlap = await run_in_foreground(create_partition_filter, paths)
     block_ids: defaultdict[int, set[str]] = defaultdict(set)  # by found hash
 
     def search_index() -> None:
@@ -150,11 +150,11 @@ async def search_kept_blocks(
                 block_ids[value].add(key)
 
     if request.search_hashes[-1] <= committed.index.maximum_hash:
-        await asyncio.to_thread(search_index)
+        await run_in_foreground(search_index)
     else:
         blocks = (x for key, x in change.base.entries.iterate_items() if is_searched(key, x))
         groups = iterate_groups(blocks, request.maximum_hash)
-        while group := await asyncio.to_thread(next, groups, None):
+        while group := await run_in_foreground(next, groups, None):
             for block_id, sample in (await source.collect_samples(request, group)).items():
                 for value in sample.found_hashes:
                     block_ids[value].add(block_id)
@@ -209,7 +209,7 @@ async def collect_new_samples(
             request, snapshot_row_count=blocks.row_count, worker_row_count=row_count // worker_count
         )
 
-    search_hashes = await asyncio.to_thread(count_blocks)
+    search_hashes = await run_in_foreground(count_blocks)
     samples = BlockHashSamples(committed.maximum_hash, search)
     await collect_samples(create_request(search_hashes), is_small=True)
     new_hashes = list_hashes(samples.index)
