@@ -29,7 +29,6 @@ from fewround.coordinator.jobs.resumption.exchange_log import ExchangeLog
 from fewround.coordinator.manifests.documents import ExchangeRecord
 from fewround.errors import RefusalError
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
-from fewround.node import defer_cancellation
 from fewround.passes.refit.stored_round import StoredRoundRequest
 from fewround.passes.registry import AnyRequest
 from fewround.passes.scoring.scores import Publication, PublicationRequest
@@ -260,9 +259,9 @@ class Execution:
             if reply is not None:
                 await self._memory.reserve_bytes(estimate_label_bytes(reply, self._label_limits))
             replies = None if reply is None else [reply]  # the program gets a copy
-            call = run_in_foreground(resume_program, self._program, replies, self.snapshot)
-            # A cancellation cannot stop the thread, which keeps its memory until the step ends.
-            step = await (defer_cancellation(call) if self._memory.is_large else call)
+            step = await self._memory.run_step(
+                resume_program, self._program, replies, self.snapshot
+            )
             if not isinstance(step, Exchange):
                 return step
             template = step.request.create_result()

@@ -1,8 +1,9 @@
 """A job's share of the leader's memory: its estimate before each step, and its wait."""
 
 import asyncio
-from collections.abc import Coroutine, Iterable, Iterator, Mapping
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import lru_cache
 from typing import Any, TypeVar
 
 from msgspec import Struct, structs
@@ -10,8 +11,10 @@ from msgspec import Struct, structs
 from fewround.coordinator.core.events import JobPaused
 from fewround.coordinator.core.reply_sums import estimate_held_bytes
 from fewround.coordinator.driver import Driver
+from fewround.coordinator.foreground import run_in_foreground
 from fewround.coordinator.memory_account import MemoryKind, Reservation, get_memory_account
 from fewround.model.design.design import Design, Roles
+from fewround.node import defer_cancellation
 from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.exchange import Request
@@ -27,6 +30,8 @@ _MAXIMUM_CHARGED_SUM_BYTES = 2**29  # longer replies have few copies, and no rel
 _MAXIMUM_CHARGED_LABEL_COUNT = 400_000  # further ones are no levels of a fit
 _DELAYED_SHARE = 0.25  # of its peak, which a job holds between two steps
 _DELAY_POLL_SECONDS = 0.5
+# Each holds the interpreter lock for seconds, which slows small jobs and the threads of the store.
+_MAXIMUM_LARGE_STEP_COUNT = 2
 
 _Value = TypeVar("_Value")
 
@@ -59,6 +64,13 @@ class JobMemory:
         finally:
             refusal.cancel()
         self._driver.handle_event(JobPaused(self._job_id, is_paused=False))
+
+    async def run_step(self, function: Callable[..., _Value], *arguments: object) -> _Value:
+        """A cancellation cannot stop a thread, so a large job keeps its memory until that ends."""
+        if not self.is_large:
+            return await run_in_foreground(function, *arguments)
+        async with _get_step_slots(asyncio.get_running_loop()):
+            return await defer_cancellation(run_in_foreground(function, *arguments))
 
     @contextmanager
     def hold_replies(self, sum_count: int, reply_count: int) -> Iterator[None]:
@@ -114,6 +126,11 @@ def estimate_label_bytes(reply: Aggregate, limits: Mapping[str, int]) -> int:
 def estimate_fit_bytes(fits: Iterable[SavedFit]) -> int:
     """Return the peak of a job's first step, which loads the designs of `fits`."""
     return _BYTES_PER_LEVEL * sum(len(fit.coefficients) for fit in fits)
+
+
+@lru_cache(maxsize=1)
+def _get_step_slots(_: asyncio.AbstractEventLoop) -> asyncio.Semaphore:
+    return asyncio.Semaphore(_MAXIMUM_LARGE_STEP_COUNT)
 
 
 def _iterate_designs(value: object) -> Iterator[Design]:
