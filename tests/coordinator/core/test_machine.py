@@ -422,3 +422,16 @@ def test_loss_of_all_workers_is_handled_in_bounded_steps(monkeypatch, is_lost_be
         for task in tasks:
             scenario.complete_task(worker, task)
     assert sorted(entry[1] for entry in scenario.get_coverage()) == sorted(x.id for x in blocks)
+
+
+def test_job_does_not_count_a_worker_as_scanned_that_its_commit_did_not_wait_for():
+    scenario = Scenario(first="abcd", second="abcd")
+    scenario.handle_event(events.InventoriesRequested("earlier", "claims"))
+    scenario.paused.add("second")
+    scenario.handle_event(
+        events.InventoriesRequested("commit", "claims", waits_for_late_workers=False)
+    )
+    scenario.advance_time(0.6)
+    assert list(scenario.outputs[-1].inventories) == ["first"]
+    scenario.open_job(is_scanned=True)
+    assert scenario.core.jobs["job"].scan.answered == {"first"}

@@ -34,6 +34,7 @@ class Scans:
         self._job_counts: Counter[InventoryScan] = Counter()  # of the values of `by_job`
         self._latest: dict[str, InventoryScan] = {}  # by dataset, the last one of all workers
         self._partial: dict[str, InventoryScan] = {}  # likewise, of those that another has missed
+        self._omitted_workers: dict[str, set[str]] = {}  # by dataset, of its last requested scan
         self._exhausted_until: defaultdict[str, float] = defaultdict(float)  # by dataset
         # By job whose scan began before it opened, a scan id from the time of its opening.
         self._opening_ids: dict[str, int] = {}
@@ -125,6 +126,8 @@ class Scans:
 
     def report_complete_scans(self) -> list[ReportInventories]:
         complete = [key for key, scan in self._requested.items() if scan.is_complete()]
+        for scan in map(self._requested.__getitem__, complete):
+            self._omitted_workers[scan.dataset] = set(scan.pending)
         return [ReportInventories(x, self._requested.pop(x).list_inventories()) for x in complete]
 
     def is_awaiting_members(self, dataset: str) -> bool:
@@ -136,7 +139,8 @@ class Scans:
         if job.scanned_workers is not None or not job.is_scanned:
             return job.scanned_workers
         connected = self._registry.list_workers(Liveness.READY, Liveness.LATE)
-        return self._locations[job.snapshot.dataset].inventories.keys() & connected
+        scanned = self._locations[job.snapshot.dataset].inventories.keys() & connected
+        return scanned.difference(self._omitted_workers.get(job.snapshot.dataset, ()))
 
     def _create_scan(self, dataset: str, job_id: str) -> InventoryScan:
         locations = self._locations[dataset]
