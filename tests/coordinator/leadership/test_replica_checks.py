@@ -62,7 +62,7 @@ def test_a_scan_that_a_commit_has_overtaken_is_discarded(dataset):
     assert leader.under_replicated_counts == {}
 
 
-def list_count_times(monkeypatch, busy_seconds, admission_seconds=()):
+def list_count_times(monkeypatch, busy_seconds, admission_seconds=(), announcement_times=None):
     """Return the seconds up to 1,000 at which a count starts."""
     now, count_times = 0, []
     registry = SimpleNamespace(list_workers=lambda *_: ["w0"])
@@ -85,6 +85,11 @@ def list_count_times(monkeypatch, busy_seconds, admission_seconds=()):
         count_times.append(now)
         return True
 
+    async def record_announcement(*_):
+        if announcement_times is not None:
+            announcement_times.append(now)
+
+    monkeypatch.setattr(replica_checks, "_announce_plan", record_announcement)
     monkeypatch.setattr(replica_checks, "asyncio", SimpleNamespace(sleep=advance_clock))
     monkeypatch.setattr(replica_checks, "time", SimpleNamespace(monotonic=lambda: now))
     monkeypatch.setattr(replica_checks, "_update_count", record_count)
@@ -105,6 +110,11 @@ def list_count_times(monkeypatch, busy_seconds, admission_seconds=()):
 )
 def test_open_jobs_postpone_a_count(monkeypatch, busy_seconds, admission_seconds, expected):
     assert list_count_times(monkeypatch, busy_seconds, admission_seconds) == expected
+
+
+def test_plan_is_announced_only_after_the_workers_have_changed(monkeypatch):
+    list_count_times(monkeypatch, (), (100,), announcement_times := [])
+    assert announcement_times == [2, 101]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="even a delayed job postpones it")
