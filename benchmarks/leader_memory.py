@@ -4,6 +4,7 @@ Three real coordinators with etcd serve 800 emulated workers. Eight fits of 2,00
 ahead of a full queue, in which 200 clients wait for a fit each. Meanwhile a worker is paused, the
 leader is killed, and urgent small fits are timed. A coordinator whose processes exceed `--cap-gib`
 of anonymous memory is killed, and the run fails. Row counts are checked, and estimates are not.
+Its times need about ten cores, or four with `--sqlite`.
 """
 
 import argparse
@@ -159,7 +160,8 @@ def run_load(load, arguments, executor):
     worker.resume()
     load.time_urgent_fits("running", lambda: 4 * sum(x.done() for x in large) >= count)
     if not load.monitor.has_exceeded_cap.is_set():
-        load.print_state("failover", failover=cluster.replace_leader())
+        replace = cluster.restart_coordinators if arguments.sqlite else cluster.replace_leader
+        load.print_state("failover", failover=replace())
         reserve_leader_cores(cluster, arguments.leader_cores)
     load.time_urgent_fits("resumed", lambda: all(x.done() for x in large))
     if load.monitor.has_exceeded_cap.is_set():
@@ -187,13 +189,14 @@ def main():
     parser.add_argument("--clients", type=int, default=200)
     parser.add_argument("--relays", type=int, default=4)
     parser.add_argument("--leader-cores", type=int, default=0, help="that only the leader uses")
+    parser.add_argument("--sqlite", action="store_true", help="one coordinator, which restarts")
     parser.add_argument("--cap-gib", type=float, default=3.0)
     arguments = parser.parse_args()
     dataset = EmulatedDataset(arguments.workers, _FILES_PER_WORKER, _FILE_ROW_COUNT, 0)
     data = {"rows": _REAL_ROW_COUNT, "file_rows": _REAL_ROW_COUNT, "territory": True}
     with contextlib.ExitStack() as stack:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        cluster = EmulatedCluster(root, dataset, True, arguments.relays, **data)
+        cluster = EmulatedCluster(root, dataset, not arguments.sqlite, arguments.relays, **data)
         stack.enter_context(cluster).start_nodes(2, separate_count=1)
         (monitor := MemoryMonitor(cluster, arguments.cap_gib * 2**30)).start()
         load = Load(cluster, monitor)
