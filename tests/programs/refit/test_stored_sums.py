@@ -219,6 +219,14 @@ def test_recurring_jump_needs_a_full_read_only_the_first_time(tmp_path, monkeypa
     assert "expected_jump" not in site.refit().document["manifest"]
 
 
+def test_basis_stays_while_the_standard_errors_use_under_half_of_their_limit(tmp_path):
+    site = Site(tmp_path, "fuel + age + C(power)")
+    site.blocks["new"] = create_block(10, 5500)
+    manifest = site.refit().document["manifest"]
+    assert 0.0027 < manifest["diagnostics"]["standard_error_bound"] < 0.0048
+    assert "next_basis" not in manifest
+
+
 def test_unprepared_basis_is_not_used_and_stays_requested(tmp_path, monkeypatch):
     site = Site(tmp_path)
     monkeypatch.setattr(renewal, "_RENEWAL_SHARE", 0.0)

@@ -52,11 +52,14 @@ class Solution:
     total_error: float = 0.0  # the relative second-order excess of the fitted total
 
     def is_accurate(self, tolerance: float, share: float = 1.0) -> bool:
-        """Return whether each bound is within `share` of its limit."""
+        """Return whether each bound is within `share` of its limit.
+
+        That of the standard errors is linear in the step, so it may use the square root of `share`.
+        """
         deviance_tolerance = get_deviance_tolerance(self.deviance, self.dispersion)
         return self.is_exact_fit or (
             self.drift_bound <= share * tolerance
-            and self.log_standard_error_bound <= share * MAXIMUM_LOG_ERROR
+            and self.log_standard_error_bound <= math.sqrt(share) * MAXIMUM_LOG_ERROR
             and self.deviance_error_bound <= share * deviance_tolerance
             and self.total_error <= share * TOTAL_ERROR
         )
