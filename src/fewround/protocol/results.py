@@ -486,10 +486,21 @@ class WideFactor(Record, kw_only=True):
     level_count: Count  # of the levels that have rows
 
 
+class UnseenLabels(Record):
+    """The rows whose label has no effect of its own in a frozen term."""
+
+    term: str
+    row_count: Count
+    treatment: str  # as `predict` words it
+
+    def describe_count(self) -> str:
+        return f"{self.term}: {self.row_count:,} row{'s' * (self.row_count != 1)} {self.treatment}."
+
+
 class FrozenEffects(Record, kw_only=True):
     job_id: str  # of the full fit that estimated them
     refit_count: Count  # since then, with this one
-    unseen_row_counts: dict[str, Count] | None = None  # by term, of the labels that it lacks
+    unseen_labels: list[UnseenLabels] | None = None
 
 
 class WideSummary(Record, kw_only=True):

@@ -1,9 +1,6 @@
 """What a fit's standard errors and shape are."""
 
 from fewround.errors import abbreviate_names
-from fewround.model.average_levels import find_open_factors
-from fewround.model.coverage import describe_replacement
-from fewround.model.design.saved import load_model
 from fewround.protocol.results import EXACT_CLUSTER_COUNT, FitResult, PenaltySummary
 
 
@@ -91,7 +88,7 @@ def describe_inference(fit: FitResult) -> list[str]:
             f"The effects of {names} are frozen at those of job {frozen.job_id}, in refit"
             f" {frozen.refit_count} of {model.frozen_refits}. Other figures treat them as known."
         )
-        sentences += _describe_unseen_labels(fit, frozen.unseen_row_counts or {})
+        sentences += (entry.describe_count() for entry in frozen.unseen_labels or ())
     withheld = [entry.name for entry in fit.coefficients if entry.standard_error is None]
     if withheld and model.covariance == "robust":
         unit = "row" if model.cluster is None else "cluster"
@@ -107,17 +104,3 @@ def describe_inference(fit: FitResult) -> list[str]:
                 f" {name}."
             )
     return sentences
-
-
-def _describe_unseen_labels(fit: FitResult, row_counts: dict[str, int]) -> list[str]:
-    """Return what `predict` prints about the rows of each frozen term's unseen labels."""
-    if not row_counts:
-        return []
-    design = load_model(fit)[0]
-    indices = {term.name: term.factor_indices[0] for term in design.terms if term.wide}
-    open_indices = find_open_factors(design)
-    return [
-        f"{name}: {count:,} row{'s' * (count != 1)}"
-        f" {describe_replacement(design.factors[indices[name]], indices[name] in open_indices)}."
-        for name, count in row_counts.items()
-    ]

@@ -8,12 +8,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
+from fewround.model.average_levels import find_open_factors
+from fewround.model.coverage import describe_replacement
+from fewround.model.design.design import Design
 from fewround.model.design.saved import load_model
 from fewround.model.design.selection import FROZEN_INPUT_PREFIX
 from fewround.model.design.wide_terms import has_wide_terms, split_design
 from fewround.model.frozen_effects import freeze_design, freeze_specification, thaw_design
 from fewround.programs.inference.coefficients import describe_coefficients
-from fewround.protocol.results import FitResult, FrozenEffects, PenaltySummary
+from fewround.protocol.results import FitResult, FrozenEffects, PenaltySummary, UnseenLabels
 from fewround.protocol.saved_fits import SavedFit
 
 
@@ -55,10 +58,8 @@ def thaw_result(fit: FitResult, previous: SavedFit) -> FitResult:
     entries = describe_coefficients(only_wide, estimates, variances, is_shrunk[count:-1])
     frozen = saved.summary.frozen or FrozenEffects(job_id=previous.job_id, refit_count=0)
     unseen = [x for x in fit.lookup_defaults or () if x.table == FROZEN_INPUT_PREFIX]
-    row_counts = {x.key: x.default_row_count for x in reversed(unseen) if x.default_row_count}
-    frozen = replace(
-        frozen, refit_count=frozen.refit_count + 1, unseen_row_counts=row_counts or None
-    )
+    labels = _describe_unseen_labels(wide, {x.key: x.default_row_count for x in unseen})
+    frozen = replace(frozen, refit_count=frozen.refit_count + 1, unseen_labels=labels or None)
     penalty = fit.penalty
     if saved.credibility:
         penalty = penalty or PenaltySummary(
@@ -83,3 +84,14 @@ def thaw_result(fit: FitResult, previous: SavedFit) -> FitResult:
     )
     thawed.binding_requests.extend(fit.binding_requests)
     return thawed
+
+
+def _describe_unseen_labels(design: Design, row_counts: dict[str, int]) -> list[UnseenLabels]:
+    """`row_counts` are by the name of a wide term of `design`."""
+    entries, open_indices = [], find_open_factors(design)
+    for term in design.terms:
+        if row_count := row_counts.get(term.name):
+            (index,) = term.factor_indices
+            treatment = describe_replacement(design.factors[index], index in open_indices)
+            entries.append(UnseenLabels(term.name, row_count, treatment))
+    return entries
