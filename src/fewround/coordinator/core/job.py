@@ -235,7 +235,8 @@ class JobRun:
             members = get_commit().members if get_commit else ()
             while self._registry.are_members_arriving(members, scanned, snapshot.row_count):
                 yield NEXT_TICK
-            self._plan = yield from planner.create_plan(snapshot, locations, members)
+            may_move = not request.new_block_ids  # a moved row loses its stored sums
+            self._plan = yield from planner.create_plan(snapshot, locations, members, may_move)
         plan = self._plan
         self._covers_snapshot = request.block_ids is None
         if request.block_ids is not None:
