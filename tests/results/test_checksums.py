@@ -5,8 +5,13 @@ from msgspec.structs import replace
 
 import fewround
 from fewround.protocol.commit import Change, CommitOutcome
-from fewround.protocol.results import Coverage
-from fewround.results.checksums import _NormalizedCoverage, add_checksum, has_wrong_checksum
+from fewround.protocol.results import Coverage, encode_json
+from fewround.results.checksums import (
+    _NormalizedCoverage,
+    add_checksum,
+    encode_result,
+    has_wrong_checksum,
+)
 from tests.support.fits import create_policies
 
 
@@ -63,3 +68,9 @@ def test_checksum_of_a_commits_changes_is_that_of_any_other_list(result, monkeyp
     assert not saved.commit
     assert not has_wrong_checksum(saved)
     assert has_wrong_checksum(replace(saved, commit=replace(commit, changes=changes[:1])))
+
+
+def test_result_has_the_same_bytes_if_its_matrices_are_encoded_by_rows(result):
+    rooted = replace(result, covariance_root=[[1.0, -0.0], [1e-300, 2.5]])
+    assert [encode_result(x) for x in (result, rooted)] == list(map(encode_json, (result, rooted)))
+    assert isinstance(result.covariance, list)

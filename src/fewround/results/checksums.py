@@ -1,7 +1,9 @@
 """The checksum of a result, which is the same for its full and its compact form."""
 
+import copy
 import hashlib
 import re
+from collections.abc import Iterable
 from decimal import Decimal
 from typing import Any
 
@@ -14,12 +16,22 @@ from fewround.results.manifests import compute_row_digest
 
 CHECKSUM_PROBLEM = "The content does not match `checksum`, so it was edited or damaged."
 _NULL_FIELD = re.compile(rb',"\w+":null')  # no JSON string can contain it
+_MATRIX_FIELDS = ("covariance", "covariance_root")
 _UNCHANGED_TYPES = frozenset({str, int, bool})
+
+
+def encode_result(result: Result) -> bytes:
+    """Like `encode_json`, but other threads can run between the rows of its matrices."""
+    result = copy.copy(result)  # unlike `replace`, it does not validate the fields
+    for name in _MATRIX_FIELDS:
+        if rows := getattr(result, name, None):
+            setattr(result, name, _join_rows(map(encode_json, rows)))
+    return encode_json(result)
 
 
 def add_checksum(result: ResultType) -> ResultType:
     try:  # the checksum is of the values that a reader decodes
-        decoded = msgspec.json.decode(encode_json(result), type=type(result))
+        decoded = msgspec.json.decode(encode_result(result), type=type(result))
     except msgspec.ValidationError:  # such as a total that is not finite; readers reject it too
         return result
     return replace(result, checksum=_compute_checksum(decoded))
@@ -33,8 +45,11 @@ def _compute_checksum(result: Result) -> str:
     """Blocks count by the digest of their ids and row counts, which both forms determine."""
     fields, manifest = msgspec.structs.asdict(result), result.manifest
     # `covariance` is too large for `_normalize_value`. Its floats can only lose the sign of zero.
-    text = encode_json(fields.pop("covariance", None))
-    covariance = msgspec.Raw(text.replace(b"-0.0,", b"0.0,").replace(b"-0.0]", b"0.0]"))
+    if covariance := fields.pop("covariance", None):
+        texts = map(encode_json, covariance)
+        covariance = _join_rows(
+            x.replace(b"-0.0,", b"0.0,").replace(b"-0.0]", b"0.0]") for x in texts
+        )
     fields["checksum"] = None
     fields["manifest"] = replace(
         manifest,
@@ -55,6 +70,15 @@ def _compute_checksum(result: Result) -> str:
         normalized["commit"]["changes"] = msgspec.Raw(_NULL_FIELD.sub(b"", text))
     content = encode_json([normalized, covariance])
     return hashlib.sha256(content).hexdigest()
+
+
+def _join_rows(texts: Iterable[bytes]) -> msgspec.Raw:
+    content = bytearray(b"[")
+    for text in texts:
+        content += text
+        content += b","
+    content[-1:] = b"]"
+    return msgspec.Raw(content)
 
 
 class _NormalizedCoverage(Struct, kw_only=True, omit_defaults=True, gc=False):

@@ -25,7 +25,7 @@ from fewround.coordinator.manifests.documents import (
 from fewround.protocol.block_table import hash_row_prefix, sort_blocks
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.results import Coverage, ManifestBlock, Result, encode_json
-from fewround.results.checksums import add_checksum
+from fewround.results.checksums import add_checksum, encode_result
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,7 +62,7 @@ def create_saved_result(
         snapshot_block_count=snapshot.block_count,
         blocks=blocks,
     )
-    content = encode_json(add_checksum(replace(result, manifest=manifest)))
+    content = encode_result(add_checksum(replace(result, manifest=manifest)))
     return SavedResult(content, head, entries, tuple(indices))
 
 
