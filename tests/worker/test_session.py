@@ -18,6 +18,7 @@ from fewround.protocol.exchange import Request
 from fewround.protocol.inventory_deltas import InventoryDeltas
 from fewround.protocol.messages import (
     Contribution,
+    PlannedRows,
     Scan,
     ScanReply,
     Task,
@@ -78,6 +79,21 @@ async def test_task_packed_for_an_earlier_inventory_is_requested_again():
     task = Task(token, 3, (0, 0), "claims", (), b"", PackedRanges(first.version, b"", ()))
     await session.Session(Mock(inventories=service), socket)._handle_message(task)
     assert decode_worker_message(socket.send_bytes.call_args.args[0]) == TaskRequest(token, 3)
+
+
+@run_in_event_loop
+async def test_planned_rows_are_prepared_unless_the_inventory_has_changed():
+    inventory = Inventory((FileEntry("a", "a" * 32, 10),))
+    service = InventoryService(MagicMock(**{"scan_dataset.return_value": inventory}))
+    reply, worker = (
+        await service.answer_scan(Scan(1, "claims", None, None)),
+        Mock(inventories=service),
+    )
+    for version in ("earlier", reply.version):
+        message = PlannedRows("claims", PackedRanges(version, b"\x80", ()), ("a" * 32,))
+        await session.Session(worker, AsyncMock())._handle_message(message)
+    arguments = "claims", (("a" * 32, 0, 10),), ("a" * 32,)
+    worker.preparation.record_plan.assert_called_once_with(*arguments)
 
 
 def test_inventories_arrive_intact_and_cost_only_their_changes():
