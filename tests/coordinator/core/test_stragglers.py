@@ -2,7 +2,7 @@
 
 import pytest
 
-from fewround.coordinator.core import events, stragglers
+from fewround.coordinator.core import events, scheduler, stragglers
 from fewround.coordinator.core.machine import Core
 from fewround.coordinator.core.reply_sums import ReplySums
 from fewround.coordinator.core.slow_workers import _Trial
@@ -185,10 +185,11 @@ def test_late_worker_gets_its_task_and_can_finish_before_its_replicas():
     assert len(cluster.outputs[-1].contributions) == len(MANY_WORKERS)
 
 
-def test_rows_that_a_replica_hashed_in_a_commit_become_its_own(cluster):
+def hash_blocks_without_a_worker(cluster, block_count):
+    """Return the takeovers of a commit, and the tasks of a fit after that worker's return."""
     cluster.start_exchange("scan")
     cluster.handle_event(events.JobClosed("scan"))
-    blocks = tuple(Block(f"n{index}", f"n{index}.pq", ROW_COUNT) for index in range(6))
+    blocks = tuple(Block(f"n{index}", f"n{index}.pq", ROW_COUNT) for index in range(block_count))
     files = (*INVENTORY.files, *(FileEntry(x.path, x.id, ROW_COUNT) for x in blocks))
     for worker in WORKERS:
         cluster.send(worker, ScanReply(10**6, "claims", None, "w", Inventory(files)))
@@ -202,8 +203,19 @@ def test_rows_that_a_replica_hashed_in_a_commit_become_its_own(cluster):
         cluster.complete_task(worker, task)
     cluster.handle_event(events.JobClosed("commit"))
     cluster.handle_event(events.WorkerConnected("slow"))
-    following = cluster.start_exchange("fit", blocks=BLOCKS + blocks)
+    return takeovers, cluster.start_exchange("fit", blocks=BLOCKS + blocks)
+
+
+def test_rows_that_a_replica_hashed_in_a_commit_become_its_own(cluster):
+    takeovers, following = hash_blocks_without_a_worker(cluster, 6)
     assert all(set(task.ranges) <= set(following[worker].ranges) for worker, task in takeovers)
+
+
+def test_rows_that_a_replica_hashed_in_a_night_return_to_their_owner(cluster, monkeypatch):
+    monkeypatch.setattr(scheduler, "_MINIMUM_PART_ROWS", ROW_COUNT)
+    takeovers, following = hash_blocks_without_a_worker(cluster, 3)
+    [(_, task)] = takeovers
+    assert set(task.ranges) <= set(following["slow"].ranges)
 
 
 @pytest.mark.parametrize(("seconds", "is_hedged"), [(0.0, False), (0.5, False), (1.0, True)])

@@ -327,7 +327,8 @@ class JobRun:
         if self._covers_snapshot:
             self._registry.speed_estimates.record_rates(exchange.rows_per_second)
         if self.job.is_commit:
-            owners.move_ranges(self._locations.update_index(), exchange.list_takeovers())
+            if not (self._plan and self._plan.is_increment):
+                owners.move_ranges(self._locations.update_index(), exchange.list_takeovers())
         elif self._covers_snapshot:
             exchange.record_timings()
         if self._covers_snapshot and not self._is_plan_valid(exchange):

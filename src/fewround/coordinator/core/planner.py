@@ -14,6 +14,7 @@ from fewround.coordinator.core.lending import find_borrowed_ranges, mark_borrowe
 from fewround.coordinator.core.parts import Part, create_parts
 from fewround.coordinator.core.rebalancing import Rebalancer
 from fewround.coordinator.core.row_coverage import RowSet
+from fewround.coordinator.core.scheduler import INCREMENT_SHARE
 from fewround.coordinator.core.series_owners import SeriesOwners
 from fewround.coordinator.core.work_budget import Work, WorkBudget
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
@@ -30,6 +31,8 @@ class AssignmentPlan:
 
     parts: list[tuple[str, Part]]
     unassigned_rows: RowSet
+    # Of a commit: it adds few rows to a planned dataset, so they keep their owners in a takeover.
+    is_increment: bool = False
 
     def select_blocks(
         self, block_ids: Set[str], snapshot: Snapshot, locations: BlockLocations
@@ -189,7 +192,8 @@ class AssignmentPlanner:
         series.record_owners(snapshot.blocks if groups else (), workers, locations)
         parts = create_parts(assignment)
         hashed.update({name: part.row_count for name, part in parts})
-        return AssignmentPlan(parts, unassigned_rows)
+        is_increment = hashed.total() < INCREMENT_SHARE * sum(row_counts.values())
+        return AssignmentPlan(parts, unassigned_rows, is_increment)
 
     def find_new_ranges(
         self,

@@ -11,7 +11,7 @@ from fewround.protocol.messages import RowRange, count_rows
 # Below this size, a second holder's cost of opening the file outweighs the shorter range.
 _MINIMUM_PART_ROWS = 100_000
 # Below this share of the assigned rows, reading the new blocks takes longer than any imbalance.
-_INCREMENT_SHARE = 0.1
+INCREMENT_SHARE = 0.1
 
 Candidate = tuple[RowRange, Sequence[str]]  # a range and the workers that may take it
 
@@ -36,7 +36,7 @@ def assign_ranges(
         for position, owner in enumerate(owners)
         if not (workers[position] or owner)
     }
-    if count_rows(new) < _INCREMENT_SHARE * counts.total():  # only these rows must be decoded
+    if count_rows(new) < INCREMENT_SHARE * counts.total():  # only these rows must be decoded
 
         def get_load(name: str) -> tuple[float, str]:
             return counts[name] / speeds.get(name, 1.0), name
