@@ -131,8 +131,10 @@ def test_timely_night_follows_manual_commits(nights):
     for seed in (2, 3):
         nights.write_file(1, seed=seed)
         nights.commit_files(count_rows(1), "--remove=1.parquet")
-    result = nights.run_night(3, count_rows(1), model="a")
-    assert get_snapshot(result) == nights.describe_dataset()["snapshot"]
+    snapshot = nights.describe_dataset()["snapshot"]
+    assert f"--parent {snapshot}" in nights.run_night(3, count_rows(1), model="a", exit_code=3)
+    result = nights.run_night(3, count_rows(1), f"--parent={snapshot}", model="a")
+    assert get_snapshot(result) == snapshot
 
 
 def test_timely_night_follows_the_correction_of_another_model(nights):
@@ -265,13 +267,18 @@ def test_numeric_key_or_unix_time_is_no_night(nights, option):
     assert nights.run_night(3, count_rows(3), model="a")["row_count"] == 3 * ROW_COUNT
 
 
-def test_night_takes_an_unnamed_commit_only_with_its_parent(nights):
+def test_night_takes_an_unnamed_commit_with_its_new_row_count(nights):
     nights.write_file(2)
     nights.commit_files(count_rows(2))
-    option = f"--parent={nights.describe_dataset()['snapshot']}"
-    assert option.replace("=", " ") in nights.run_night(2, count_rows(2), model="a", exit_code=3)
-    assert nights.run_night(2, count_rows(2), option, model="a")["row_count"] == 2 * ROW_COUNT
-    assert nights.run_night(3, count_rows(2), model="a")["row_count"] == 2 * ROW_COUNT
+    for night in (2, 3):
+        assert nights.run_night(night, count_rows(2), model="a")["row_count"] == 2 * ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both nights have that row count")
+def test_delayed_night_is_refused_after_an_unnamed_restatement_of_its_rows(nights):
+    nights.write_file(2, seed=3)
+    nights.commit_files(count_rows(2))
+    nights.run_night(2, count_rows(2), model="a", exit_code=3)
 
 
 @pytest.mark.parametrize("later", ["parent", "named", ""])

@@ -93,7 +93,12 @@ def test_distorted_relativities_behind_another_cause_stay_held(portfolio, cause)
     assert run_last_night(portfolio, 300_000) == "held"
 
 
-def test_delivery_that_cancels_the_rate_change_of_a_held_one_stays_held(portfolio):
+UNMEASURED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no own figure")
+
+
+@pytest.mark.parametrize("options", [{}, pytest.param({"alpha": 1e-6}, marks=UNMEASURED)])
+def test_delivery_that_cancels_the_rate_change_of_a_held_one_stays_held(portfolio, options):
+    portfolio.client.update_model(portfolio.get_name("a"), **options)
     publish_history(portfolio)
     portfolio.run_delivery("2", create_rows(2, 40_000, rate=0.72), exit_code=3)
     portfolio.run_delivery("3", create_rows(3, 40_000, rate=0.48), exit_code=3)

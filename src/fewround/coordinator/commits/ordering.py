@@ -92,11 +92,14 @@ def _check_reverts(
 def _check_unordered_commit(difference: Difference) -> list[Obstacle]:
     """Return an obstacle if a night without hashes would only take a commit that has no order.
 
-    That commit may have this night's files, or those of a later night.
+    That commit may have this night's files, or those of a later night. A table's version tells them
+    apart, and so does a row count that has changed since the last night.
     """
     dataset, request = difference.dataset, difference.request
     night, latest = request.night, dataset.latest_snapshot
-    if not night or difference.added or difference.dropped or has_all_hashes(request):
+    if not night or difference.added or difference.dropped:
+        return []
+    if request.table_versions or has_all_hashes(request):
         return []
 
     def is_night(record: DeliveryRecord) -> bool:
@@ -105,7 +108,10 @@ def _check_unordered_commit(difference: Difference) -> list[Obstacle]:
 
     records = dataset.deliveries.values()
     is_ordered = any(x.snapshot == latest and (x.reverts or is_night(x)) for x in records)
-    if is_ordered or not any(map(is_night, records)):
+    last_night = max(filter(is_night, records), key=lambda item: item.sequence, default=None)
+    if is_ordered or last_night is None:
+        return []
+    if request.expect_rows not in (None, dataset.snapshots[last_night.snapshot].summary.row_count):
         return []
     message = (
         f"Night {night!r} changes no file of snapshot {latest}, whose commit is not named like a "
