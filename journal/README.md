@@ -32,6 +32,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | Decision | State |
 |---|---|
 | [Holds that belong to the dataset](holds-of-datasets.md) | Current |
+| [Each delivery's own change of the rates](delivery-rates.md) | Current |
 | [Models, runs and held deliveries](models-and-runs.md) | Current, except that [Holds that belong to the dataset](holds-of-datasets.md) replaces the rules of holds, imports and waiting runs |
 | [Declared bounds, and the error of a young period](declared-bounds.md) | Current |
 | [Limits that catch a bad delivery](delivery-limits.md) | Current |

@@ -68,6 +68,14 @@ Holds are no longer part of results:
   `models/test_decisions.py` no longer checks holds, which the random histories do. `models/test_records.py` deletes old runs in the write that finishes one.
 - `manual/test_nights.py` and `nights/test_thirty_nights.py` count the `*.json` files of an output directory, which now has `.held/` too. The manual no longer has the corrected June.
 
+Expected failures that now pass:
+
+- Six cases of `nights/test_undecided_deliveries.py`, the unordered names of `producer/test_writer.py`, and the administrator's key in `compatibility/test_commits.py` only lost their marks.
+- The compaction in `test_undecided_deliveries.py` has a second model and a control. A new expected failure has deleted files.
+- The unnamed commit in `nights/test_night_order.py` expects the message of its own refusal, with the same exit code and metric.
+  `test_timely_night_follows_manual_commits` has the same evidence as that delayed night. It now requires the refusal first, and then the same snapshot with the `--parent` that the refusal names.
+- `worker/test_output_directory.py`: the worker that missed `finish` now gets the leader's steps `inspect` and `finish` before `remove`, and must have the new output. A test on a cluster covers the leader's side.
+
 ## Copies, erasure and outputs
 
 - `placement/test_missing_files.py`, the missed correction of a worker that shares no other file: the list no longer overwrites an unexpired snapshot's last copy. The test expects
@@ -87,6 +95,11 @@ Holds are no longer part of results:
   they now require `starting`, and service after `store confirm`. The test of a short pause confirms its first restart for that reason. The test of a 30 s pause is deleted with the timer that it tested.
 - `history/workload.py` and `wait_for_response` of `test_durability.py` (*fault*) count the new `503 too_few_workers` among the transient errors, like `starting`. The history check reported it once,
   while the relays were killed. Every job must still end after the faults.
+  **Checked by a developer (a model) who did not write it: both tests had become weaker than the rule, and are tightened.** The one report was right, since killed relays separate the leader from all workers,
+  so the change hid no fault of the system. But a transient error needs no cause, so a leader that refused writes beside a full quorum would have passed. The history check now allows the error only within
+  10 s of a fault of a coordinator, its relays or etcd, or of two workers, and `test_checks.py` shows that it fails without one. In `test_durability.py`, only a serving leader can give that error,
+  so skipping it would have excused a leader that served an old store for a while. That test has its former list again, and passes.
+- `test_most_workers_confirm_the_store_after_all_have_stopped_one_at_a_time` lost its xfail mark. It now includes the leader's stop, and requires that exactly the majorities confirm. The random histories have 40 more seeds with such stops.
 - `run_leader` of `support/leaders.py` waits for the first quorum's write. That write could take the lock that `test_cancelled_job_names_exactly_the_commit_that_it_made` watches, which failed once.
 - `support/leaders.py` and `benchmarks/emulated_workers.py` register with a revision, because a worker without one confirms no store.
 - `coordinator/models/test_decisions.py`: the test of the default bound is deleted with that bound. The test of expiry also requires the later held results, and allows for them in its count.

@@ -37,15 +37,12 @@ if they break the mean rate together, or if the spread has grown by more than th
 - It adds no file, and the spread exceeds the limit.
 - No run has judged it, and a delivery that breaks a limit has replaced its files.
 
-What remains, each with a strict xfail test except the last:
+Those rules could not tell a hidden fault from a correct night, so each delivery now has [a measured change of its own](delivery-rates.md) too.
+A [copy of held rows](bugs/nights/copy-ends-hold.md) and a [compaction before any run](bugs/nights/compaction-before-a-run.md) have their own rules. What remains:
 
-- A night whose rate change cancels that of a held night breaks no limit, so it gets no hold of its own.
-- A correct delivery stays held if it was first judged together with a faulty one, and no figure tells them apart: the fault differs between the levels of a factor,
-  or is a removal. Freeing it at the other's revert would let later rows dilute it where it was the cause, so it needs an acceptance.
-- A night that distorts only the relativities, behind a held night that distorts them more, gets no hold of its own. After the revert it is judged as a missed delivery, so
-  a much larger night can dilute it. The same holds for such a night under an update of the model that is then undone.
-- A copy of held rows in one commit, with `allow_repeats`, and the removal of the held files in the next, is a removal without a replacement. The limits judge the copy.
-- A compaction of a faulty delivery that no model has run, and the first two nights of files that are sorted by their claims, have had no attempt here.
+- The first two nights of files that are sorted by their claims need an acceptance, with a strict xfail test. A claim-free file beside a file with the claims of both
+  is also what an export gives that has attached the claims to the wrong rows. The first fit's own files could show that this is usual, but one claim-free file among them would then
+  excuse a later night without claims. So the acceptances are the statement.
 - 0.4.0's script overwrote a held `.NIGHT.json` with a later refusal. Nothing then shows that the night was held, and it is judged as a missed delivery.
 
 ## False holds

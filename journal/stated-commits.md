@@ -54,7 +54,8 @@ A night without hashes cannot be ordered against a commit by hand that has no na
 - An operator commits night 2's files by hand, and night 2 is then run, as after any refusal.
 - An operator commits night 3's files, of the same size, by hand, and a delayed night 2 follows.
 
-Refusing both would refuse the ordinary repair of a night. `--name` or hashes tell them apart. `test_night_order.py` has the expected failure.
+`--name` or hashes tell them apart. Without those or a new row count, a night that changes no file is [refused until it states its parent](bugs/nights/night-takes-unnamed-commit.md).
+A night that changes files of its own is committed on top of that commit, like any night after a correction by hand.
 
 ## Cost
 

@@ -41,7 +41,7 @@ worker's saved revision from its disk, and confirms the store only if it has tha
 | All coordinators restart on etcd, with exactly half of the workers | Served | `store confirm` |
 | A worker fails together with the only coordinator, with three workers and two replicas | Served after the restart | It waits for that worker, or for `store confirm` |
 | The leader changes while too few workers follow | Results are served | All results wait, since the store does not record which writes were acknowledged |
-| The workers stop one at a time before the coordinators, and one of the last two does not return | Served | `store confirm` |
+| The workers stop one at a time before the coordinators are killed, and one of the last two does not return | Served | `store confirm` |
 | A cold start needs a worker that has lost its state directory | Served | `store confirm` |
 
 ## The cost in time
@@ -60,5 +60,16 @@ The new version has this release's other fixes too. Emulated workers write no fi
 - `store confirm` and retirements replace a set without its acknowledgement. If those workers return with an image from before, they confirm it.
 - Writes before the first commit have no set. A worker that returns with an old disk reports an old revision.
 - A failover still needs only one worker. A leader that was paused during other leaders' writes trusts its own last term.
-- Workers that stop one at a time before the coordinators leave a quorum of two, and the cold start needs both. It has a strict `xfail` test.
+- Workers that stop one at a time leave a quorum of two. A leader that is then stopped [widens it](bugs/store/workers-stopped-in-turn.md), but after its kill the cold start needs both.
   Shrinking only after some seconds was not built: it would stop writes when workers fail in quick succession, and a slower shutdown would end the same way.
+
+The first three cases each have two histories with the same store and the same workers' revisions:
+
+| Case | The store is current | The store is old |
+|---|---|---|
+| Only shared datasets | All nodes stop, and return | The workers stop, new ones serve the later writes, and the first ones return with an earlier image |
+| Retired workers | The same | The workers stop and are retired, others confirm the later writes, and the retired ones return with an earlier image |
+| An old disk | The same | The store and enough workers return from images of the same time |
+
+A write that waits for the first workers would separate the first pair, but then no autoscaler could replace them without `store confirm`. A weaker quorum, which is replaced only when
+new workers follow, would cover outages without a replacement. It was not built: with one worker for a write, as a shared dataset promises, its cold start needs every worker's state directory.

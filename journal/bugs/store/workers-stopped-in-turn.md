@@ -1,8 +1,8 @@
-# A cold start needs the last two workers that stopped (open)
+# A cold start needed the last two workers that stopped
 
 - **Found by:** an independent tester (a model): `orderly_shutdown_needs_the_last_two_workers`.
 - **Showed:** After the workers had stopped one at a time before the coordinator, five of six did not confirm the store.
 - **Cause:** The quorum shrinks to two workers, of which one confirms a write.
-- **Fix:** None; see [the quorum](../../write-quorum.md#what-remains). The error `starting` now names the absent workers, and the manual gives the order of a shutdown.
-- **Cost:** None.
-- **Test:** A strict `xfail` in `tests/coordinator/leadership/test_quorums.py`.
+- **Fix:** A serving leader that is stopped without any follower begins a change to a quorum of all holders, of which half confirm a write. As in any change, a cold start uses the later set, and the next write needs both sets.
+- **Cost:** One write at such a stop. A standby that takes over then needs half of the holders for its first write. A leader that is killed writes nothing, and its store is the same as an image that lacks a write which only the last worker saw.
+- **Test:** `tests/coordinator/leadership/test_quorums.py`, `test_cold_start_needs_no_particular_worker_after_an_orderly_shutdown`.

@@ -1,0 +1,48 @@
+# Each delivery's own change of the rates
+
+## Problem
+
+A result after several deliveries had the totals of each, but only one root mean square change. So [the rules of holds](holds-of-datasets.md) had to guess whose it was.
+Six expected failures showed both errors: a faulty night behind another cause got no hold, and a correct night beside a faulty one kept a hold.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Run the snapshot after the revert, before the next night | That snapshot can already have a large night, and a backlog has no snapshots |
+| Refit the kept files with each delivery's | It takes a whole refit for each delivery. If another delivery has rewritten the kept files, the fit has only a small night's rows, and its noise breaks the limit |
+| Project each delivery's residuals on the observed change | A larger fault sets that direction, and an update of the model has none |
+| One Newton step from the previous estimate, with the delivery's gradient | Chosen |
+
+The previous fit's gradient over its own rows is zero, or that of its penalty. So the gradient of the kept rows is minus that of the removed ones, and a removal is measured without its files.
+If several deliveries remove rows, only their total is known, and they get no figure. A delivery without a figure is judged by the earlier rules.
+
+The other deliveries are cleared only if their figures add up to at most the limit, since that sum bounds their joint change. No threshold was added.
+
+## Accuracy
+
+The models of `tests/programs/refit/test_delivery_rates.py`, with 80,000 fitted rows. The faulty night has 12,000 rows without the claims of one area, and the correct one 30,000.
+Each cell has the step's figure, and then that of a real refit with only that night.
+
+| Model | Faulty | Correct |
+|---|---|---|
+| Poisson | 3.98%, 4.00% | 0.60%, 0.60% |
+| Without an intercept | 3.76%, 3.99% | 0.27%, 0.27% |
+| With a stated credibility | 2.92%, 2.90% | 1.22%, 1.22% |
+| With estimated credibility and a smooth term | 3.96%, 3.99% | 0.32%, 0.32% |
+| Negative binomial | 3.96%, 3.96% | 0.39%, 0.39% |
+| Tweedie | 4.05%, 3.97% | 0.43%, 0.44% |
+| Gaussian | 3.79%, 3.78% | 0.44%, 0.44% |
+| Binomial | 3.85%, 4.01% | 0.34%, 0.34% |
+
+## Cost
+
+A night with one delivery and an unchanged model has no further exchange, and neither has a backlog within its limits. Otherwise there is one exchange over all rows, one over the new rows,
+and one over each delivery's. Without a log link and an intercept, each delivery takes another over all rows. These were counted, and not timed at full size.
+
+## What remains
+
+There is no figure for a model with `alpha`, with constraints or fused levels, or with wide factors that are not frozen: the step would need their solvers. Nor is there one after an update of the
+response, the weights or `where`, because the earlier model may then be invalid for the new rows, and that would refuse the job. `test_undecided_deliveries.py` has an expected failure.
