@@ -115,6 +115,7 @@ class Driver:
         awaited_workers: frozenset[str] = frozenset(),
         table_versions: Mapping[str, int] | None = None,
         waits_for_late_workers: bool = True,
+        is_commit: bool = False,
     ) -> dict[str, Inventory]:
         """Return a fresh inventory of each worker that is not silent."""
         self._check_leadership()
@@ -123,7 +124,12 @@ class Driver:
         scan = self._scans[request_id]
         self.handle_event(
             InventoriesRequested(
-                request_id, dataset, awaited_workers, table_versions or {}, waits_for_late_workers
+                request_id,
+                dataset,
+                awaited_workers,
+                table_versions or {},
+                waits_for_late_workers,
+                is_commit,
             )
         )
         return await asyncio.shield(scan)

@@ -86,6 +86,7 @@ class Scan(_Message, frozen=True):
     leader_state: LeaderState | None = None  # replaces a separate `LeaderState` message
     table_version: int | None = None  # of a Delta table, whose files the reply must have too
     known_groups: tuple[FileGroup, ...] = ()  # of the worker's files, from before this connection
+    is_commit: bool = False  # a task that hashes the new files will probably follow
 
 
 class Task(_Message, frozen=True):

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 from threading import Lock
 
+import structlog
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -24,8 +25,11 @@ from fewround.protocol.hash_samples import (
     merge_hash_samples,
 )
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
+from fewround.worker.early_hashes import EarlyHashPlanner
 from fewround.worker.read_timeout import access_state_file
 from fewround.worker.tasks import TaskService
+
+logger = structlog.get_logger()
 
 
 class _SavedHashSamples(Struct, array_like=True):
@@ -40,6 +44,14 @@ class HashSampleService:
         self._tasks = tasks
         self._saved: dict[str, _SavedHashSamples | None] = {}  # by dataset
         self._locks = defaultdict[str, Lock](Lock)  # by dataset; a thread outlives a cancelled task
+        self._early_planner = EarlyHashPlanner(scanner, tasks.segments)
+        self._early_calls: dict[str, asyncio.Task[None]] = {}  # by dataset, while they run
+        self._early_locks = defaultdict[str, asyncio.Lock](asyncio.Lock)  # held while they hash
+
+    def start_early_task(self, dataset: str) -> None:
+        """Begin to hash the files that the commit of the latest scan will assign to this worker."""
+        if dataset not in self._early_calls:
+            self._early_calls[dataset] = asyncio.create_task(self._run_early_task(dataset))
 
     async def run_task(self, task: Task, may_pack: bool = True) -> Contribution | TaskFailure:
         """Run a `HashRequest` on the ranges without a saved sample. Each range gets one sample.
@@ -48,11 +60,31 @@ class HashSampleService:
         False after a crash, since a commit must not fail for lack of a builder's memory.
         """
         with self._tasks.segments.track_commit(task):
-            return await self._collect_samples(task, may_pack)
+            if (request := _decode_hash_request(task)).reads_files:
+                self._early_planner.record_request(task.dataset, request)
+                async with self._early_locks[task.dataset]:
+                    pass
+            return await self._collect_samples(task, request, may_pack)
 
-    async def _collect_samples(self, task: Task, may_pack: bool) -> Contribution | TaskFailure:
-        request = decode_request(task.request)
-        assert isinstance(request, HashRequest)
+    async def _run_early_task(self, dataset: str) -> None:
+        segments = self._tasks.segments
+        try:
+            async with self._early_locks[dataset]:
+                if (task := self._early_planner.create_task(dataset)) is None:
+                    return
+                logger.info("hashing_early", dataset=dataset, row_count=count_rows(task.ranges))
+                with segments.track_commit(task):
+                    await self._collect_samples(task, _decode_hash_request(task), True)
+            # With a key, the hashes have decoded no other column. This awaits the commit's task.
+            await segments.enter_late_claims(task, task.ranges)
+        except Exception:  # the commit's own task reports it
+            logger.exception("early_hashing_failed", dataset=dataset)
+        finally:
+            del self._early_calls[dataset]
+
+    async def _collect_samples(
+        self, task: Task, request: HashRequest, may_pack: bool
+    ) -> Contribution | TaskFailure:
         samples = await asyncio.to_thread(self._find_samples, task, request)
         missing = self._sort_ranges(task.dataset, (x for x in task.ranges if x not in samples))
         reply = Contribution(task.token, task.index, 0, 0.0, Aggregate())
@@ -126,6 +158,12 @@ class HashSampleService:
                 lambda: load_cached_value(path, HASH_FORMAT, _SavedHashSamples)
             )
         return self._saved[dataset]
+
+
+def _decode_hash_request(task: Task) -> HashRequest:
+    request = decode_request(task.request)
+    assert isinstance(request, HashRequest)
+    return request
 
 
 def _merge_by_range(

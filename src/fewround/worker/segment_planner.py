@@ -160,7 +160,7 @@ class SegmentPlanner:
         own = tuple(rows for rows in others if rows[0] not in borrowed_ids)
         new_ids = set(task.new_block_ids)  # moved rows would be decoded in vain
         if new := tuple(rows for rows in own if rows[0] in new_ids):
-            await self._enter_late_claims(task, new)
+            await self.enter_late_claims(task, new)
         if request.is_warming and count_rows(own) > self.cache_row_count:
             is_costly = not segments.usage.costly_names.isdisjoint(names)
             await segments.set_own_rows(x for x in task.ranges if x[0] not in borrowed_ids)
@@ -270,7 +270,7 @@ class SegmentPlanner:
         finally:
             self._erased_ids.discard(record.id)
 
-    async def _enter_late_claims(self, task: Task, ranges: Ranges) -> None:
+    async def enter_late_claims(self, task: Task, ranges: Ranges) -> None:
         """`ranges` have no segment. Another holder may have hashed them."""
         segments, members = self.get_dataset(task.dataset), set(ranges)
         if commits := [key for key, rows in self._commits.items() if not members.isdisjoint(rows)]:

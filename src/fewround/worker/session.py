@@ -268,6 +268,8 @@ class Session:
     async def _run_scan(self, scan: Scan) -> None:
         reply = await self._worker.inventories.answer_scan(scan)
         await self._send_message(self._deltas.pack_reply(reply, scan.known_groups))
+        if scan.is_commit:
+            self._worker.samples.start_early_task(scan.dataset)
 
     async def _run_output_step(self, request: OutputRequest) -> None:
         await self._send_message(reply := await self._worker.outputs.submit_request(request))

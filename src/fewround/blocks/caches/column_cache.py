@@ -20,6 +20,7 @@ _ENTRY_OVERHEAD_BYTES = 1024  # the Python objects of an entry
 _RECENT_BYTES = 2**27  # one batch of the columns of several models
 _MAXIMUM_REJECTED_KEYS = 200_000
 _WORKING_SET_SECONDS = 600.0  # a borrowed column may evict any entry that is unused for this long
+_OFFER_SECONDS = 60.0  # for which `evict_columns` spares an unused column, which a refit may need
 _WORKING_MEMORY_BYTES = 2**30  # a worker's memory apart from this cache
 
 
@@ -29,6 +30,7 @@ class _Entry:
     byte_count: int
     used_at: int  # a value of `ColumnCache._clock`
     use_time: float  # monotonic seconds
+    offer_time: float = -math.inf  # likewise
 
 
 class ColumnCache:
@@ -112,16 +114,19 @@ class ColumnCache:
         byte_count = count_column_bytes(column) + _ENTRY_OVERHEAD_BYTES
         with self._lock:
             if key not in self._entries and self.used_bytes + byte_count <= self.capacity_bytes:
-                self._entries.put_value(key, _Entry(column, byte_count, 0, -math.inf))
+                entry = _Entry(column, byte_count, 0, -math.inf, time.monotonic())
+                self._entries.put_value(key, entry)
                 self._inactive_keys = None
 
     def evict_columns(self, byte_count: int, block_ids: Set[str]) -> None:
         """Evict `byte_count` bytes of the oldest columns of `block_ids`."""
         with self._lock:
-            limit_bytes = self.used_bytes - byte_count
+            limit_bytes, now = self.used_bytes - byte_count, time.monotonic()
             for key in self._entries.list_keys():
                 if key[0] in block_ids and self.used_bytes > limit_bytes:
-                    self._entries.pop_value(key)
+                    entry = self._entries.get_value(key, counts_as_use=False)
+                    if entry and (entry.used_at or now - entry.offer_time > _OFFER_SECONDS):
+                        self._entries.pop_value(key)
 
     def retain_blocks(self, block_ids: set[str]) -> None:
         with self._lock:

@@ -105,7 +105,7 @@ class DiskSource:
     ) -> dict[str, Inventory]:
         """Return fresh inventories. Unless `request` names its blocks, await silent members."""
         inventories = await self._driver.scan_dataset(
-            self._name, awaited, waits_for_late_workers=waits_for_late_workers
+            self._name, awaited, waits_for_late_workers=waits_for_late_workers, is_commit=True
         )
         connected = self._driver.core.registry.list_workers(Liveness.READY, Liveness.LATE)
         self._late_workers = set() if waits_for_late_workers else connected - inventories.keys()

@@ -150,6 +150,7 @@ class InventoriesRequested(Struct, frozen=True):
     awaited_workers: frozenset[str] = frozenset()  # even while briefly silent or disconnected
     table_versions: Mapping[str, int] = {}  # by worker, its `Scan.table_version`
     waits_for_late_workers: bool = True
+    is_commit: bool = False  # see `Scan`
 
 
 class SnapshotCommitted(Struct, frozen=True):

@@ -27,11 +27,12 @@ class InventoryScan:
         awaited_workers: Set[str] = frozenset(),
         table_versions: Mapping[str, int] | None = None,
         waits_for_late_workers: bool = True,
+        is_commit: bool = False,
     ) -> None:
         self.dataset = dataset
         self.pending: dict[str, float] = {}  # by worker, when its scan was first requested
         self.answered: set[str] = set()
-        self._job_id = job_id
+        self._job_id, self._is_commit = job_id, is_commit
         self._registry = registry
         self._locations = locations
         self._scan_ids = scan_ids
@@ -54,7 +55,8 @@ class InventoryScan:
         scan_id, table_version = next(self._scan_ids), self._table_versions.get(worker)
         if table_version is not None:
             self._version_scan_ids.add(scan_id)
-        return Send(worker, Scan(scan_id, self.dataset, version, self._job_id, None, table_version))
+        fields = scan_id, self.dataset, version, self._job_id, None, table_version
+        return Send(worker, Scan(*fields, is_commit=self._is_commit))
 
     def needs_own_request(self, worker: str) -> bool:
         """Return whether the reply to another scan's request would lack the table's version."""

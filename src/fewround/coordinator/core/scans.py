@@ -49,6 +49,7 @@ class Scans:
             event.awaited_workers,
             event.table_versions,
             event.waits_for_late_workers,
+            event.is_commit,
         )
         return scan.request_all_scans()
 
