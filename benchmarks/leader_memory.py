@@ -163,7 +163,10 @@ def run_load(load, arguments, executor):
         replace = cluster.restart_coordinators if arguments.sqlite else cluster.replace_leader
         load.print_state("failover", failover=replace())
         reserve_leader_cores(cluster, arguments.leader_cores)
-    load.time_urgent_fits("resumed", lambda: all(x.done() for x in large))
+    count = len(load.urgent_seconds)
+    load.time_urgent_fits(
+        "resumed", lambda: len(load.urgent_seconds) > count and all(x.done() for x in large)
+    )
     if load.monitor.has_exceeded_cap.is_set():
         raise MemoryError(f"a coordinator exceeded {arguments.cap_gib} GiB")
     load.time_urgent_fits("clients", lambda: all(x.done() for x in clients))

@@ -158,6 +158,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Wide replies](wide-replies.md) | Current |
 | [A standby that is ready to lead, and a lease that long work cannot lose](standby.md) | Current |
 | [The coordinator's time with 1,000 workers and 40,000 files](coordinator-speed.md) | Current |
+| [One account for the leader's memory](leader-memory-account.md) | Current |
 | [The leader's memory and stalls at 1.5 million files](leader-memory.md) | Current, except that [Blocks by integer index, and checkpoints](block-indices.md) replaces the containers |
 | [How a client finds and follows the leader](client-failover.md) | Current |
 
@@ -230,6 +231,7 @@ replaced by a statement of the user.
 | [Commands, access and monitoring](bugs/operations) | Current, except where [Commits of explicit deliveries](explicit-commits.md) replaces them |
 | [Segments and the fused kernel](bugs/segments) | Current |
 | [A worker's memory](bugs/memory) | Current |
+| [The leader's memory](bugs/leader-memory) | Current |
 | [Refits and their limits](bugs/refits) | Current, except where [Declared bounds, and the error of a young period](declared-bounds.md) replaces them |
 | [Estimation](bugs/estimation) | Current |
 | [Reports, tables and comparisons](bugs/reviews) | Current |
