@@ -1,6 +1,7 @@
 """The exchanges of a commit, when a worker dies, pauses, reconnects or fails before it replies."""
 
 import asyncio
+import math
 from collections import Counter
 from functools import partial
 from pathlib import Path
@@ -26,9 +27,10 @@ from fewround.datasets.schema_rule import SchemaChange
 from fewround.hash_index.index import compute_maximum_hash
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
 from fewround.passes.registry import decode_request
+from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.datasets import FileEntry, FileProblem, Inventory
-from fewround.protocol.hash_samples import HASH_LIMIT, HashSample, add_rate_margin
+from fewround.protocol.hash_samples import HASH_LIMIT, HashSample, HashSettings, add_rate_margin
 from fewround.protocol.messages import (
     Contribution,
     Heartbeat,
@@ -272,3 +274,28 @@ def test_replies_of_a_first_commit_of_40_billion_rows_are_bounded(worker_count, 
     for group in groups:
         block_counts = Counter(name for block in group for name in block.holders)
         assert max(block_counts.values()) * sample_bytes < MAXIMUM_MESSAGE_BYTES / 4
+
+
+def test_samples_are_reported_once_while_another_reply_is_missing():
+    workers = FakeWorkers(["faulty", "healthy"])
+    workers.paused_until = math.inf
+    blocks = [HeldBlock(x.block_id, x.path, x.row_count, ()) for x in INVENTORY.files]
+
+    async def collect_samples():
+        source, reported = exchanges.HashExchanges(workers.driver, "claims", 60), []
+        source.on_samples = reported.extend
+        call = asyncio.create_task(
+            source.collect_samples(HashRequest(HashSettings(0, ()), 1), blocks)
+        )
+        while not workers.read_counts:
+            await asyncio.sleep(0)
+            workers.advance_clock()
+        while not reported:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(3 * exchanges._ARRIVAL_POLL_SECONDS)
+        assert (len(reported), call.done()) == (1, False)
+        workers.paused_until = 0
+        workers.advance_clock()
+        assert len(await call) == 2
+
+    asyncio.run(asyncio.wait_for(collect_samples(), 30))
