@@ -241,7 +241,10 @@ class RunService:
         return run_submission.check_own_snapshot(self._repository, outcome)
 
     def _plan_early_jobs(self, request: RunRequest) -> list[FitPlan]:
-        """Return the plans of models for which the commit is the only new delivery."""
+        """Return the plans of models for which the commit is the only new delivery.
+
+        At most one is large, as every result is after a night that has restated most files.
+        """
         plans: list[FitPlan] = []
         latest = self._repository.datasets[request.dataset].latest_snapshot
         for name in request.models:
@@ -249,7 +252,7 @@ class RunService:
             if previous and previous.snapshot == latest:
                 model = records.get_model(self._repository, name)
                 plan = decisions.plan_fit(model, previous, request.new_fit)
-                plans += [] if plan.is_large else [plan]
+                plans += [] if plan.is_large and any(x.is_large for x in plans) else [plan]
             if len(plans) == _MAXIMUM_EARLY_JOB_COUNT:
                 break
         return plans
