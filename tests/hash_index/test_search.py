@@ -68,3 +68,14 @@ def test_session_verifies_again_after_a_read_from_the_disk(monkeypatch, counter)
     for _ in range(2):  # a failed verification does not count
         with pytest.raises(MappingCorruptionError), session.verify_on_exit():
             pass
+
+
+@pytest.mark.parametrize("entry_count", [1, 63, 64, 65, 128, 1000])
+def test_run_finds_each_hash_at_the_index_of_a_binary_search(entry_count):
+    hashes = 1 + np.sort(np.random.default_rng(0).integers(300, size=entry_count, dtype=np.uint64))
+    entries = list_entries([hashes.tolist()])
+    run = runs.HashRun.from_entries(400, entries, entries, np.zeros(1, runs.BLOCK_RECORD))
+    values = np.arange(401, dtype=np.uint64)
+    indices, starts, sizes = run.locate_hashes(values, np.zeros_like(values))
+    assert starts.tolist() == hashes.searchsorted(values[indices]).tolist()
+    assert sizes.tolist() == np.bincount(hashes.astype(int), minlength=401).tolist()

@@ -35,6 +35,7 @@ BLOCK_RECORD = np.dtype(
 ARRAY_TYPES: tuple[Any, ...] = ("u8", "u1", "i4", "u8", "u1", "i4", BLOCK_RECORD, "i8", "u8")
 _ENTRIES_PER_FILTER_WORD = 4  # fewer than 1% of absent hashes then pass the filter
 _PARTITION_SIZE = 2**20  # entries that are sorted at once
+_SEARCH_STEP_COUNT = 6  # of a binary search, after one among each 64th hash, which stay in memory
 _SORTED_PART_SIZE = 2**17
 _CHUNK_SIZE = 2**15  # hashes whose temporary arrays fit in a core's cache
 
@@ -165,11 +166,24 @@ class HashRun:
         if not len(known):
             return indices, *locate_values(known, values)
         # Nearly every hash occurs at most once, and then needs no second search.
-        starts = known.searchsorted(values)
+        starts = self._search_hashes(values)
         sizes = (known.take(starts, mode="clip") == values).astype(np.int64)
         repeated = np.flatnonzero(known.take(starts + 1, mode="clip") == values)
         sizes[repeated] = known.searchsorted(values[repeated], "right") - starts[repeated]
         return indices, starts, sizes
+
+    def _search_hashes(self, values: Hashes) -> Indices:
+        """Return `searchsorted`. Each step has all `values`, so that its cache misses overlap."""
+        known = self.entries.hashes
+        starts = np.maximum(self._interval_starts.searchsorted(values) - 1, 0) << _SEARCH_STEP_COUNT
+        for bit in reversed(range(_SEARCH_STEP_COUNT)):
+            starts += (known.take(starts + (1 << bit), mode="clip") < values) * (1 << bit)
+        starts += known.take(starts, mode="clip") < values
+        return np.asarray(np.minimum(starts, len(known)))
+
+    @cached_property
+    def _interval_starts(self) -> Hashes:
+        return self.entries.hashes[:: 2**_SEARCH_STEP_COUNT].copy()
 
     def remove_blocks(self, indices: Indices, maximum_hash: int) -> "HashRun":
         """Return the run without the blocks at `indices` and the hashes above `maximum_hash`."""
