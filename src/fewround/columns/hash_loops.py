@@ -264,9 +264,17 @@ def _add_integers(values: Any, seed: np.uint64, totals: Hashes) -> None:
 
 @define_kernel
 def _add_floats(values: Any, seed: np.uint64, totals: Hashes) -> None:
+    """AVX2 cannot convert vectors to int64, so fractions have a loop without that conversion."""
+    has_whole_value = False
+    for row in range(len(totals)):
+        has_whole_value |= not np.floor(values[row]) < values[row]  # or a NaN
+    if not has_whole_value:
+        for row in range(len(totals)):
+            totals[row] += mix_word(np.float64(values[row]).view(np.uint64) + seed)
+        return
     for row in range(len(totals)):
         value = np.float64(values[row])
         is_whole = (value == np.floor(value)) & (value >= -(2.0**63)) & (value < 2.0**63)
         integer = np.uint64(np.int64(value if is_whole else 0.0))
         word = integer if is_whole else np.float64(value).view(np.uint64)
-        totals[row] += mix_word(word + seed) * np.uint64(not np.isnan(value))
+        totals[row] += np.uint64(0) if np.isnan(value) else mix_word(word + seed)
