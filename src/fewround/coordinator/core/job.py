@@ -1,7 +1,7 @@
 """One job in progress: its inventory scan, its current exchange and its delay."""
 
 from collections import Counter
-from collections.abc import Set
+from collections.abc import Sequence, Set
 
 from msgspec.structs import replace
 
@@ -22,13 +22,15 @@ from fewround.coordinator.core.exchange import ExchangeRun
 from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.planner import AssignmentPlan, AssignmentPlanner
 from fewround.coordinator.core.reasons import (
+    count_description_lookups,
     describe_removed_blocks,
     describe_unreachable_rows,
+    summarize_unreachable_rows,
 )
 from fewround.coordinator.core.removed_blocks import RemovalCheck
 from fewround.coordinator.core.row_coverage import Discard, RowCoverage
 from fewround.coordinator.core.scans import Scans
-from fewround.coordinator.core.work_budget import NEXT_TICK, Work, WorkBudget
+from fewround.coordinator.core.work_budget import BLOCKS_PER_TICK, NEXT_TICK, Work, WorkBudget
 from fewround.coordinator.core.worker_registry import (
     LATE_SECONDS,
     SILENT_SECONDS,
@@ -37,9 +39,19 @@ from fewround.coordinator.core.worker_registry import (
 )
 from fewround.errors import Reason
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.messages import Contribution, TaskFailure, TaskProgress, TaskRequest, Token
+from fewround.protocol.messages import (
+    Contribution,
+    RowRange,
+    TaskFailure,
+    TaskProgress,
+    TaskRequest,
+    Token,
+)
 
 _RESCAN_SECONDS = 1.0
+# Beyond this many look-ups, rows are described only once they have not changed for this long,
+# or for as many times longer as they take ticks.
+_IMMEDIATE_LOOKUP_COUNT, _STABLE_SECONDS = 512, 1.0
 _SAMPLED_RANGE_COUNT = 8  # of the unreachable ones; it bounds the cost of each event
 
 
@@ -71,6 +83,8 @@ class JobRun:
         self._is_delay_over = False
         self._has_shared_delay = False
         self._described_ranges: object = None
+        self._latest_ranges: Sequence[RowRange] = ()
+        self._ranges_changed_at = 0.0
         self._scanned_workers: list[str] | None = None  # once the job's scan has ended
         if job.scanned_workers is not None:
             self._scanned_workers = sorted(job.scanned_workers)
@@ -148,7 +162,7 @@ class JobRun:
                 instructions += self._renew_scan()
         was_delayed = self.delay_reason is not None  # False if a delay begins within this tick
         self._is_delay_over = False
-        self._update_delay_reason()
+        self._update_delay_reason(self._delayed_seconds + elapsed_seconds > self.job.delay_timeout)
         if self.delay_reason:
             self._delayed_seconds += elapsed_seconds if was_delayed else 0.0
             if self.exchange and self.job.get_latest_commit:
@@ -288,13 +302,30 @@ class JobRun:
             )
         return self._is_waiting_for_scans()
 
-    def _update_delay_reason(self) -> None:
+    def _may_describe_rows(self, ranges: Sequence[RowRange]) -> bool:
+        """While hundreds of workers connect, each running job's ranges change in every tick."""
+        lookup_count = count_description_lookups(ranges, self._locations)
+        if self.job.is_commit or lookup_count <= _IMMEDIATE_LOOKUP_COUNT:
+            return True
+        if ranges != self._latest_ranges:
+            self._latest_ranges, self._ranges_changed_at = ranges, self._registry.now
+        stable_seconds = _STABLE_SECONDS * max(lookup_count / BLOCKS_PER_TICK, 1)
+        if self._registry.now - self._ranges_changed_at < stable_seconds:
+            return False
+        if is_reserved := self._budget.reserve_blocks(lookup_count):
+            self._ranges_changed_at = self._registry.now  # equal ranges may come in a new list
+        return is_reserved
+
+    def _update_delay_reason(self, is_last_tick: bool) -> None:
         if self.exchange and self.exchange.unreachable and not self._is_waiting_for_scans():
             explain_rows = self.job.explain_rows
             if explained := explain_rows and explain_rows(self.exchange.unreachable):
                 self.delay_reason, self._described_ranges = explained.reason, None
                 self._is_delay_over = explained.is_final
-            elif self.exchange.unreachable is not self._described_ranges:
+            elif (ranges := self.exchange.unreachable) is not self._described_ranges:
+                if not (is_last_tick or self._may_describe_rows(ranges)):
+                    self.delay_reason = self.delay_reason or summarize_unreachable_rows(ranges)
+                    return
                 self._described_ranges = self.exchange.unreachable
                 self.delay_reason = describe_unreachable_rows(
                     self.job.snapshot,

@@ -15,6 +15,20 @@ def list_block_paths(snapshot: Snapshot, block_ids: Iterable[str]) -> list[str]:
     return sorted(block.path for block in map(snapshot.get_block, block_ids) if block)
 
 
+def count_description_lookups(ranges: Sequence[RowRange], locations: BlockLocations) -> int:
+    """Return the cost of `describe_unreachable_rows`, in visits of blocks."""
+    return len(ranges) + min(len(ranges), _MAXIMUM_EXAMINED_PATH_COUNT) * len(locations.inventories)
+
+
+def summarize_unreachable_rows(ranges: Sequence[RowRange]) -> Reason:
+    """Return a provisional reason, which needs no look-up."""
+    message = (
+        f"No reachable worker can read at least {count_rows(ranges):,} rows, and their holders are "
+        "still changing. `fewround status` lists the workers."
+    )
+    return create_reason("unreachable_blocks", message, [])
+
+
 def describe_unreachable_rows(
     snapshot: Snapshot,
     ranges: Sequence[RowRange],
