@@ -19,6 +19,7 @@ _MAXIMUM_LONG_PROBE_COUNT = 72
 # The range of a link's timeout, after which an unanswered probe makes its worker a suspect.
 _MINIMUM_TIMEOUT_SECONDS = 0.04
 _MAXIMUM_TIMEOUT_SECONDS = 1.0
+_MAXIMUM_PAUSE_COUNT = 2  # more successive delays beyond that maximum are the link's, not pauses
 _LATE_SLACK_SECONDS = 0.22  # a suspect is late after twice the timeout, plus this
 _LOST_SECONDS = 1.0  # many workers that are late for this long are cut off, rather than overloaded
 LATE_SECONDS = 0.45  # for an optional reply, on a link of any delay
@@ -44,18 +45,26 @@ class _Link:
     mean: float = 0.0
     deviation: float = 0.0
     sampled_at: float = -1.0
+    has_sample: bool = False
     is_long: bool = False
+    excessive_count: int = 0  # of the latest delays, each beyond the maximum timeout
 
     def record_delay(self, probed_at: float, now: float) -> None:
         """One probe per round trip counts, and with a limit, so that a pause is soon forgotten."""
         if not self.sampled_at <= probed_at <= now:
             return
-        if self.sampled_at < 0:
+        is_excessive = now - probed_at > _MAXIMUM_TIMEOUT_SECONDS
+        self.excessive_count = self.excessive_count + 1 if is_excessive else 0
+        if 0 < self.excessive_count <= _MAXIMUM_PAUSE_COUNT:
+            self.sampled_at = now
+            return
+        if not self.has_sample:
             self.mean = min(now - probed_at, _MAXIMUM_TIMEOUT_SECONDS)
         error = min(now - probed_at, 2 * self.timeout + self.mean) - self.mean
         self.deviation += (abs(error) - self.deviation) / 4
         self.mean += error / 8
         self.sampled_at, self.is_long = now, self.mean > _LONG_DELAY_SECONDS
+        self.has_sample = True
         # The second round trip is for the retransmission of one lost segment.
         timeout = _MINIMUM_TIMEOUT_SECONDS + 2 * self.mean + 4 * self.deviation
         self.timeout = min(timeout, _MAXIMUM_TIMEOUT_SECONDS)
