@@ -34,7 +34,7 @@ to 0.23, mostly with 0.1 to 0.2 too few degrees of freedom. The missing part is 
 | The gradient Σ w'(x'Cx)x on the sample | Not built: rare rows of high leverage dominate it, and the result would depend on the split |
 | That gradient on all rows | 67 of 72 within 0.016. It costs 3 rounds, once in most fits |
 
-One gamma set of 1,000 rows is at 0.055, for a cause that we did not examine. Four are 0.7 to 1.8 away at another
+One gamma set of 1,000 rows is at 0.055, [probably from a stale gradient](bugs/estimation/stale-laplace-term.md). Four are 0.7 to 1.8 away at another
 maximum, and in each, mgcv's own score from other starts shows ours to be the higher. The pass is skipped beyond 2,000
 events for each degree of freedom; the error without it was 0.023 at 560, and at most 0.015 for gamma at 1,400. Models
 with credibility alone keep the estimates of 0.5.0, without the pass.
@@ -132,8 +132,8 @@ second for one without.
 The plain product `age * value` is also refused from 10⁷ on. The columns of `ti` cannot be shifted, since that would add main effects.
 
 The limit falls with the number of rows. An independent tester (a model) found `s(age)` refused for a claim-free outlier at 1,500 times the range among 700,000
-rows, and not among 200,000. That fit converges, with a drift bound of 10⁻⁶. The bound on the score's rounding, times the outlier's large variance, apparently keeps the bound on the
-standard errors above 1%. A proof that leaves out saturated rows would fix it, and is not built. The case has an `xfail` test.
+rows, and not among 200,000. That fit converges, with a drift bound of 10⁻⁶. The bound on the score's rounding is 2.0e-7, and the outlier's norm counts as 1e5, so the bound on the
+standard errors stays at 1.03%. That rounding bound adds the columns' magnitudes, which cancel on all other rows, and it grows with the root of the rows. A tighter constant would only move the limit. A proof that leaves out saturated rows would fix it, and is not built. The case has an `xfail` test.
 
 One of the three cases stays refused: a claim-free outlier at 10⁸ in `s`. Its predictor is −4.9·10⁸ at the maximum, where the condition number is 2·10¹² and rounding
 moves it by hundreds in each round. mgcv stops at a predictor of −91. Every such failure is now one refusal, which names the outlier and a `clip()`.

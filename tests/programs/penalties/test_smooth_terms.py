@@ -331,3 +331,17 @@ def test_refit_of_the_same_rows_stays_at_the_higher_of_two_maxima():
     fit = fewround.fit(rows, "claims ~ s(age) + s(power)")
     refit = refit_on_sources(fit, [create_source(rows)])
     assert ((refit.params - fit.params) / fit.bse).abs().max() < 0.05
+
+
+@pytest.mark.parametrize(("seed", "predictor", "error"), [(57, 1.5073, 0.543), (112, 0.458, 0.407)])
+def test_laplace_term_follows_the_strengths(seed, predictor, error):
+    """mgcv's `gam` finds one maximum, with this `predictor` and `error` at the largest value."""
+    generator, shape = np.random.default_rng(seed), [1, 2][seed % 2]
+    rows = pd.DataFrame({"age": np.minimum(18 + generator.geometric(0.04, 1000), 85)})
+    rows["value"] = generator.lognormal(0, 0.5, 1000).round(2)
+    means = np.exp(np.exp((18 - rows.age) / 8) + 0.4 * np.log(rows.value))
+    rows["cost"] = generator.gamma(shape, means / shape)
+    prices = fewround.fit(rows, "cost ~ s(age) + s(value)", family="gamma").predict(rows)
+    assert np.log(np.asarray(prices)[rows.value.argmax()]) == pytest.approx(
+        predictor, abs=0.05 * error
+    )

@@ -7,9 +7,11 @@ standard errors from those of mgcv's `gam` (journal/smooths.md).
 
 from dataclasses import replace
 
+import numpy as np
+
 from fewround.passes.newton.determinant_gradient import DeterminantGradientRequest
 from fewround.programs.newton.newton_step import NewtonStep, compute_newton_step
-from fewround.programs.newton.objective import Objective
+from fewround.programs.newton.objective import LaplaceTerm, Objective
 from fewround.programs.newton.penalized_step import SubspaceDecomposition
 from fewround.protocol.exchange import Steps, run_exchange
 
@@ -17,6 +19,9 @@ from fewround.protocol.exchange import Steps, run_exchange
 _MAXIMUM_EVENT_COUNT = 2000
 # In events, as a predicted decrease of the deviance: a shorter step keeps the last gradient.
 _NEGLIGIBLE_DECREASE = 0.2
+# The gradient also depends on the strengths: it is summed again after this change of their effect.
+_STALE_DEGREES_OF_FREEDOM = 0.1
+_REFINED_LOG_CHANGE = 1.0  # of a strength in each later round, since the gradient holds only nearby
 # A step beyond both is never the last, and ends too far from the estimate for a useful gradient:
 # in events for each degree of freedom, and as a change of a row's log information.
 _LONG_DECREASE, _LONG_CHANGE = 4.0, 0.1
@@ -38,10 +43,15 @@ def add_laplace_term(objective: Objective, step: NewtonStep) -> Steps[NewtonStep
         return step
     degrees_of_freedom = penalized.degrees_of_freedom.sum()
     decrease = step.decrease / objective.event_information
+    earlier, is_settled, is_stale = objective.laplace_term, False, False
+    if earlier is not None:
+        is_settled = decrease < _NEGLIGIBLE_DECREASE
+        changes = penalized.degrees_of_freedom - earlier.degrees_of_freedom
+        is_stale = np.abs(changes).sum() > _STALE_DEGREES_OF_FREEDOM
     if (
         objective.totals.event_count > _MAXIMUM_EVENT_COUNT * degrees_of_freedom
         or (decrease > _LONG_DECREASE * degrees_of_freedom and step.bound_change() > _LONG_CHANGE)
-        or (decrease < _NEGLIGIBLE_DECREASE and objective.determinant_gradient is not None)
+        or (is_settled and not is_stale)
     ):
         return step
     root = decomposition.compute_independent_root()
@@ -49,4 +59,9 @@ def add_laplace_term(objective: Objective, step: NewtonStep) -> Steps[NewtonStep
     result = yield from run_exchange("laplace", request)
     if result.overflow_count:
         return step
-    return compute_newton_step(replace(objective, determinant_gradient=result.gradient), step.sums)
+    if is_settled:
+        limits = (min(group.log_change_limit, _REFINED_LOG_CHANGE) for group in penalty.groups)
+        pairs = zip(penalty.groups, limits, strict=True)
+        penalty = replace(penalty, groups=tuple(replace(x, log_change_limit=y) for x, y in pairs))
+    term = LaplaceTerm(result.gradient, penalized.degrees_of_freedom)
+    return compute_newton_step(replace(objective, penalty=penalty, laplace_term=term), step.sums)

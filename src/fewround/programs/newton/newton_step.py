@@ -140,7 +140,7 @@ def _compute_penalized_step(objective: Objective, penalty: Penalty, sums: RoundS
         penalty,
         model,
         estimate_dispersion,
-        objective.determinant_gradient,
+        objective.laplace_term.gradient if objective.laplace_term else None,
         not objective.family.curvature_rate,
     )
     if step is None:
@@ -169,7 +169,7 @@ def certify_with_row_extremes(objective: Objective, step: NewtonStep) -> Steps[N
         root = decomposition.compute_independent_root()
     request = RowExtremesRequest(objective.design, step.sums.estimate, root)
     extremes = yield from run_exchange("ranges", request)
-    objective = replace(objective, determinant_gradient=step.objective.determinant_gradient)
+    objective = replace(objective, laplace_term=step.objective.laplace_term)
     return compute_newton_step(objective, replace(step.sums, row_extremes=(request, extremes)))
 
 

@@ -38,6 +38,14 @@ class ResponseTotals:
 
 
 @dataclass(frozen=True)
+class LaplaceTerm:
+    """The gradient of log|H + S| in the working parameters; see `laplace_term`."""
+
+    gradient: FloatArray
+    degrees_of_freedom: FloatArray  # of each parameter, at the strengths of that sum
+
+
+@dataclass(frozen=True)
 class Objective:
     """Estimates are in the working parameters of `design`."""
 
@@ -48,7 +56,7 @@ class Objective:
     totals: ResponseTotals
     penalty: Penalty | None = None
     subspace: FloatArray | None = None  # an orthonormal basis of the allowed estimates
-    determinant_gradient: FloatArray | None = None  # see `laplace_term`
+    laplace_term: LaplaceTerm | None = None
 
     @property
     def has_estimated_dispersion(self) -> bool:
@@ -114,7 +122,7 @@ class Objective:
             bounds=bounds,
             transform=transform,
             penalty=penalty,
-            determinant_gradient=None,
+            laplace_term=None,
         )
 
     def convert_estimate(self, source: "Objective", estimate: FloatArray) -> FloatArray:

@@ -82,6 +82,8 @@ def record_strength_changes(previous: Penalty, penalty: Penalty) -> Penalty:
         limit = old.log_change_limit
         if change * old.log_change < 0:
             limit = min(limit / 2, _FIRST_LOG_CHANGE_LIMIT)
+        if new.is_smooth and limit < _STATIONARY_SMOOTH_LOG_CHANGE:  # reversals bracket the maximum
+            limit = 0.0
         groups.append(replace(new, log_change=change or old.log_change, log_change_limit=limit))
     return replace(penalty, groups=tuple(groups))
 
