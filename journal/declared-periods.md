@@ -38,7 +38,7 @@ months, and equally the months of 2015 without September. No further evidence se
   gives it the fallback or the latest period: a deviance of 32.7 instead of 0.14. A design for each fold would have lost
   the shared pass. The held-out rows are instead summed at a linear map of the estimate, and the derivatives are mapped
   back. If a fold's certificate needs the extremes of the rows, those are of the rows with their own levels, so the
-  third-order term of `deviance_error_bound` is then not proven for the substituted rows.
+  third-order term of `deviance_error_bound` was then [not proven for the substituted rows](bugs/estimation/fold-bound-of-substituted-levels.md).
 
 ## What failed
 

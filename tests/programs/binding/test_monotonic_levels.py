@@ -6,6 +6,10 @@ import pytest
 from scipy.optimize import isotonic_regression
 
 import fewround
+from fewround.programs.binding.binding import bind_design
+from fewround.protocol.schema import ColumnDefinition, ColumnType, encode_schema
+from fewround.protocol.specification import ModelSpecification
+from tests.support.rows import create_source, run_program
 
 ROW_COUNT = 300  # of each level
 RATES = [0.5, 1.5, 1.0, 3.0]  # the second and the third violate the order
@@ -172,3 +176,14 @@ def test_label_outside_a_declared_order_does_not_cancel_it():
         predict_levels(frame, "increasing(grade)", column_types={"grade": "D<C<B"})
     rates = predict_levels(frame, "increasing(grade)", column_types={"grade": "D<C<B<A"})
     assert rates == pytest.approx(compute_isotonic_rates(frame), rel=0.01)
+
+
+def test_files_show_an_unstored_order_that_the_snapshot_lacks():
+    """Release 0.6.0 has committed such a schema for an order of over 2,000 categories."""
+    specification = ModelSpecification(formula="y ~ increasing(grade)")
+    source = create_source(create_frame(["rank 4", "rank 3", "rank 2", "rank 1"]))
+    assert run_program(bind_design(specification), [source])
+    definition = ColumnDefinition(ColumnType("text"), has_unstored_order=True)
+    source.file_schema = encode_schema({"grade": definition})
+    with pytest.raises(fewround.RefusalError, match="over 2,000 categories"):
+        run_program(bind_design(specification), [source])

@@ -1,11 +1,14 @@
 """A factor with credibility scores a label that the fitted rows lack at its average level."""
 
+from dataclasses import replace
+
 import numpy as np
 import pandas as pd
 import pytest
 
 import fewround
 from fewround import RefusalError
+from fewround.programs.newton.newton_step import NewtonStep
 from tests.support.fits import create_policies
 
 POLICIES = create_policies(4000)
@@ -91,6 +94,21 @@ def test_fold_uses_the_fallback_or_the_latest_period(terms, options):
     for index, fold in enumerate(fit.result.cross_validation.folds):
         expected = fewround.fit(rows, formula, holdout=f"fold == {index}", **options).result.holdout
         assert fold.deviance == pytest.approx(expected.deviance, rel=2e-4)
+
+
+def test_bound_of_a_fold_does_not_trust_measured_rows_for_substituted_levels(monkeypatch):
+    predict_deviance, bounds = NewtonStep.predict_deviance, []
+
+    def record_bounds(step, sums, *options):
+        """The certificate claims that no row's information changes, as a measurement might."""
+        measured = replace(step, certificate=replace(step.certificate, log_weight_change=0.0))
+        bounds.append([predict_deviance(measured, sums, *x)[1] for x in ((), options)])
+        return predict_deviance(step, sums, *options)
+
+    monkeypatch.setattr(NewtonStep, "predict_deviance", record_bounds)
+    rows = ROWS.assign(fold=np.where(ROWS.year == 2034, 2, ROWS.policy % 2))
+    fewround.fit(rows, "claims ~ C(year, credibility=1) + age", folds=3, fold_by="fold")
+    assert any(bound > without_third_order for without_third_order, bound in bounds)
 
 
 def test_path_of_alpha_scores_a_later_period_as_the_latest():
