@@ -88,3 +88,7 @@ of CPU time on a frame. The tester measured 76 s on a busy cluster. An `xfail` t
 | Block conjugate gradients | 4 to 14 iterations for wide batches, but most solutions have one or two columns: 1,780 exchanges and 6.2 s. Dropped |
 | The diagonal of the Schur complement as a preconditioner | 23 iterations instead of 49, on the dense matrix. Not built |
 | Products with the identity | Three exchanges would do, but they are the cross table. Rejected |
+
+A later count of that smaller case had 1,555 exchanges in 9 rounds: 607 for Newton's steps, 384 for the strengths' overlaps and 558 for probes. Each solution takes 26 to 68, against 6 to 8.
+So even the halving by a diagonal preconditioner would leave over four times the 173. A preconditioner from earlier solutions' directions could reach it, but the probes' stop rule bounds
+its last step through the completion, and would need a new calibration. That is not built.

@@ -60,7 +60,8 @@ Eight Poisson models had 60 postcodes in 6 districts, 40 vehicles in 8 makes and
 
 Two factors at first [compared maxima at the other factor's effects](bugs/estimation/maxima-of-two-factors.md), and [could not leave a variance of 0](bugs/estimation/hidden-small-variance.md).
 
-The sum of a shrunk wide term's levels is aliased with the intercept. At a strength of 1e-4, which uncentred slopes by a parent need, the proof's rounding
-term fails between 10 and 100 million claims, and the fit is refused. A constraint like that of `mrf`, with the variance of the mean added afterwards, would remove it.
+Uncentred slopes by a parent [needed a constraint](bugs/estimation/uncentred-parent-slopes.md) beyond about 100 million claims.
 
 The starts are those of the dense fit, so neither form proves that its maximum is the highest. Wide fits of smooth terms still omit the Laplace term.
+Twelve models with `s(age)` and 1,000 or 4,000 rows had coefficients within 0.001 to 0.057 standard errors of their dense forms, and one was beyond 0.05, which is a test that is expected to fail.
+The term needs each row's leverage, so every worker would need the inverse's border of all levels, and a pass with the square of the dense columns. That is not built.

@@ -6,15 +6,20 @@ import pytest
 
 import fewround
 from fewround import RefusalError
-from tests.support.combinations import refit_on_sources, verify_refit
-from tests.support.nested_models import create_nested_model, draw_nested_rows, measure_drift
+from tests.support.combinations import refit_on_sources, verify_on_frame, verify_refit
+from tests.support.nested_models import (
+    create_nested_model,
+    draw_nested_rows,
+    measure_drift,
+    measure_error_ratio,
+)
 from tests.support.rows import create_source
 
 NESTED = "C(postcode, credibility=auto, within=[district])"
 
 
-def fit_both_forms(rows, terms):
-    model = create_nested_model(rows, "claims", terms)
+def fit_both_forms(rows, terms, is_crossed=False):
+    model = create_nested_model(rows, "claims", terms, is_crossed)
     return [fewround.fit(rows, formula) for formula in (model.wide_formula, model.dense_formula)]
 
 
@@ -35,12 +40,15 @@ def test_extremes_that_no_row_has_together_do_not_prevent_a_certificate():
     assert measure_drift(*fit_both_forms(rows, "fuel * bs(bonus, df=4)")) < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the levels' sum aliases the intercept")
-def test_uncentred_slopes_of_a_parent_fit_with_many_claims():
+@pytest.mark.parametrize("is_crossed", [False, True])
+@pytest.mark.parametrize("scale", [10_000, 200_000])
+def test_uncentred_slopes_of_a_parent_fit_with_many_claims(scale, is_crossed):
     rows, terms = draw_nested_rows(17), "year + C(district, credibility=auto):year"
-    means = 10_000 * fit_both_forms(rows, terms)[1].predict(rows)
+    means = scale * fit_both_forms(rows, terms)[1].predict(rows)
     rows["claims"] = np.random.default_rng(0).poisson(means)
-    assert measure_drift(*fit_both_forms(rows, terms)) < 0.05
+    wide, dense = fit_both_forms(rows, terms, is_crossed)
+    assert measure_drift(wide, dense) < 0.05 and measure_error_ratio(wide, dense) < 0.01
+    assert verify_on_frame(wide, rows) == []
 
 
 def test_fallback_takes_a_new_label_of_another_parent():

@@ -170,3 +170,12 @@ def test_two_factors_choose_the_dispersion_of_the_dense_form():
 
 def test_small_variance_that_the_completion_hides_is_found():
     check_wide_form(draw_nested_model(7175))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wide fit omits the Laplace term")
+def test_smooth_term_of_few_events_has_one_result():
+    rows, generator = draw_nested_rows(1, 1000), np.random.default_rng(1)
+    effects = np.sin(rows.age / 9) / 2 + generator.normal(0, 0.3, 60)[rows.postcode] - 1.5
+    generator.poisson(np.exp(effects))
+    rows["has_claim"] = 1 * (generator.logistic(size=len(rows)) < effects)
+    check_wide_form(create_nested_model(rows, "has_claim", "s(age)"))

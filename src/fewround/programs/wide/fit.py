@@ -102,7 +102,7 @@ def _check_residual_count(structure: WideStructure, row_count: int) -> None:
             "invalid_model", message, [block.factor.name for block in structure.blocks]
         )
     for item in structure.terms:
-        is_ridge = item.prior is not None and item.prior.centered is None
+        is_ridge = item.prior is not None and not item.prior.is_graph
         if is_ridge and item.term.credibility == "auto" and len(item.design_indices) >= row_count:
             message = (
                 f"Each level of {item.term.name} has one row, so its variance cannot be told from"
@@ -129,10 +129,10 @@ def _describe_fit(
     figures = yield from assess_fit(replace(dense, design=scored), fitted)
     holdout = yield from evaluate_holdout(design, estimate)
     root = compute_semidefinite_root(solution.variances.dense)
-    alias_root = posterior.objective.alias_terms.covariance_root
+    completed, alias_root = posterior.objective.complete_variances(solution.variances.coefficients)
     root = math.sqrt(dispersion) * np.hstack([root, alias_root])
     covariance, variances = Covariance(dense.transform, root), np.empty(len(estimate))
-    variances[structure.design_indices] = dispersion * solution.variances.coefficients
+    variances[structure.design_indices] = dispersion * completed
     variances[:count] = covariance.matrix.diagonal()
     coefficients = np.concatenate([dense.transform @ estimate[:count], estimate[count:]])
     row_count, parameter_count = dense.totals.observation_count, posterior.degrees_of_freedom

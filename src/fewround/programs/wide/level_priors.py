@@ -18,6 +18,9 @@ from fewround.protocol.aggregate import FloatArray
 class LevelPrior:
     matrix: SparseMatrix
     centered: IndexArray | None = None  # the levels of a graph's main part, whose mean is 0
+    # A ridge is `centered` only to condition the matrices. The rows have no information on the mean
+    # of its levels, which is 0 at the minimum, and whose variance is added to the results.
+    is_graph: bool = False
 
     @property
     def rank(self) -> int:
@@ -26,7 +29,7 @@ class LevelPrior:
     @cached_property
     def deviations(self) -> FloatArray:
         """Upper bounds on the prior standard deviations, at unit strength."""
-        if self.centered is None:
+        if self.centered is None or not self.is_graph:
             return np.ones(self.matrix.shape[0])
         # A prior on one level leaves the differences as they are, and so the centred values.
         first = self.centered[:1]
@@ -37,7 +40,7 @@ class LevelPrior:
 
     def bound_information(self, weights: FloatArray) -> float:
         """Return an m with Σ `weights` b² <= m b' `matrix` b, for all allowed coefficients b."""
-        return float(weights.max() if self.centered is None else weights @ self.deviations**2)
+        return float(weights @ self.deviations**2 if self.is_graph else weights.max())
 
 
 def create_level_prior(design: Design, term: Term, row_counts: FloatArray) -> LevelPrior | None:
@@ -50,7 +53,9 @@ def create_level_prior(design: Design, term: Term, row_counts: FloatArray) -> Le
     if term.credibility is None:
         return None
     if not (term.wide and term.wide.graph):
-        return LevelPrior(sparse.eye_array(size, format="csr"))
+        is_centered = _has_shrunk_slopes(design, term) and np.count_nonzero(row_counts) > 1
+        centered = np.flatnonzero(row_counts) if is_centered else None
+        return LevelPrior(sparse.eye_array(size, format="csr"), centered)
     factor = design.factors[term.factor_indices[0]]
     graph = load_graph(design.specification.graphs, term.wide.graph)
     indices = {level: index for index, level in enumerate(factor.levels)}
@@ -64,4 +69,16 @@ def create_level_prior(design: Design, term: Term, row_counts: FloatArray) -> Le
     sizes = np.bincount(parts)
     is_main = parts == (sizes * (np.bincount(parts, row_counts) > 0)).argmax()
     diagonal = adjacency.sum(axis=1) + np.where(is_main, 0.0, 1 / sizes[parts])
-    return LevelPrior((sparse.diags_array(diagonal) - adjacency).tocsr(), np.flatnonzero(is_main))
+    matrix = (sparse.diags_array(diagonal) - adjacency).tocsr()
+    return LevelPrior(matrix, np.flatnonzero(is_main), is_graph=True)
+
+
+def _has_shrunk_slopes(design: Design, term: Term) -> bool:
+    """Levels that offset the slopes of an uncentred number are large, and have a tiny strength."""
+    expression = design.factors[term.factor_indices[0]].expression
+    return any(
+        design.factors[index].expression == expression
+        for other in design.terms
+        if other.credibility is not None and other.variable_index is not None
+        for index in other.factor_indices
+    )

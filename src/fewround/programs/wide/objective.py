@@ -104,6 +104,19 @@ class WideObjective:
         products = scores[: self.structure.dense_count].T @ self.alias_terms.covariance_root
         return products @ products.T
 
+    def complete_variances(self, variances: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Add to the wide `variances` what `alias_terms` and each centred ridge leave out.
+
+        Also return the root of what they leave out of the dense working parameters' covariance.
+        """
+        variances, roots = variances.copy(), [self.alias_terms.covariance_root]
+        for item, prior in self.shrunk_terms:
+            if prior.centered is not None and not prior.is_graph:
+                variance = 1 / (self.get_strength(item) * len(prior.centered))
+                variances[item.parameters.start + prior.centered] += variance
+                roots.append(np.sqrt(variance) * self.structure.constant[:, None])
+        return variances, np.hstack(roots)
+
     def get_strength(self, item: BlockTerm) -> float:
         index = [other is item for other, _ in self.shrunk_terms].index(True)
         return float(self.strengths[len(self.dense_groups) + index])

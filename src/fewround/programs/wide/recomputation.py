@@ -156,8 +156,8 @@ def _recompute_wide_fit(
         variances = compute_variances(posterior, information, 0.0).coefficients
     indices = _choose_checked_indices(structure, variances)
     variances[indices] = yield from _solve_variances(posterior, estimate, indices)
-    alias_root = posterior.objective.alias_terms.coefficient_root
-    variances[: structure.dense_count] += np.square(alias_root).sum(axis=1)
+    variances, alias_root = posterior.objective.complete_variances(variances)
+    variances[: structure.dense_count] += np.square(dense.transform @ alias_root).sum(axis=1)
     errors[structure.design_indices] = np.maximum(np.sqrt(dispersion * variances), 1e-150)
     changes = convert_to_coefficients(design, structure.convert_to_design(step))
     units = errors.copy()

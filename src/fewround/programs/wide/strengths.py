@@ -29,6 +29,7 @@ from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps
 
 _STRENGTH_RANGE = (1e-12, 1e5)  # as multiples of the mean information of a term's coefficients
+_LOWEST_CENTERED_STRENGTH = 1e-16  # of a ridge whose mean does not alias the intercept
 _DENSE_STRENGTH_RANGE = (1e-13, 1e5)  # a smooth's mean is that of its smoothest curve
 # Of the log information: a bound for all rows, and the root mean square.
 _MODELLED_CHANGE, _MODELLED_MEAN_CHANGE = 10.0, 0.3
@@ -385,8 +386,10 @@ def list_log_limits(objective: WideObjective, information: Information) -> Float
     ranges = [_DENSE_STRENGTH_RANGE] * len(objective.dense_groups)
     for item, prior in objective.shrunk_terms:
         # A graph's smoothest effects have a penalty of about 1 / size.
-        factor = 1 if prior.centered is None else math.sqrt(len(item.design_indices))
-        ranges.append((_STRENGTH_RANGE[0], _STRENGTH_RANGE[1] * factor))
+        factor = math.sqrt(len(item.design_indices)) if prior.is_graph else 1
+        is_conditioned = prior.centered is not None and not prior.is_graph
+        lowest = _LOWEST_CENTERED_STRENGTH if is_conditioned else _STRENGTH_RANGE[0]
+        ranges.append((lowest, _STRENGTH_RANGE[1] * factor))
     return np.asarray(np.log(ranges) + _average_information(objective, information)[:, None])
 
 
