@@ -153,6 +153,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Jobs that resume under a new leader](resumption.md) | Current |
 | [A leader or a worker that is alive, but slow](slow-nodes.md) | Current |
 | [Hedges instead of offers and takeovers](hedges.md) | Current. It replaces the offers of [where-time-goes.md](where-time-goes.md) |
+| [A night while a worker is down or paused](absent-workers.md) | Current |
 | [Equal jobs, the rank of a run, and results without a quorum](equal-jobs.md) | Current |
 | [Relay processes](relays.md) | Current, except that [Wide replies](wide-replies.md) replaces the paused uploads, and lets relays add sums |
 | [Wide replies](wide-replies.md) | Current |
@@ -233,6 +234,7 @@ replaced by a statement of the user.
 | [A worker's memory](bugs/memory) | Current |
 | [The leader's memory](bugs/leader-memory) | Current |
 | [Refits and their limits](bugs/refits) | Current, except where [Declared bounds, and the error of a young period](declared-bounds.md) replaces them |
+| [Absent workers, hedges and lending](bugs/absences) | Current |
 | [Estimation](bugs/estimation) | Current |
 | [Reports, tables and comparisons](bugs/reviews) | Current |
 | [Drains, vacuums, erasures and outputs](bugs/copies) | Current |

@@ -152,3 +152,11 @@ Expected failures that now pass:
 - `test_command_imports.py` allows `zstandard` for a command with `--output`, which imports it while its job runs.
 - `test_summary_does_not_transfer_the_blocks` also rejects a request for the list of blocks, since that is compressed and its search for a path could no longer fail.
 - `test_roles.py` and `test_token_limits.py` list the new route and its parameter.
+
+## Absent workers
+
+- Simulated workers now unpack their tasks' ranges with the product's code. A simulated disk can list a path twice, which a real one cannot, so they unpack against its distinct entries.
+- `simulation/test_schedules.py`: the case "store fencing" removed a guard from the test's own store. A test that runs the schedules on `SqliteStore`, with and without its fence, replaces it.
+  The checks that a scan was whole and that a refusal had a cause now apply to every schedule, for the workers that no fault has hit. Before, they applied only without any fault.
+- `simulation/test_resuming_schedules.py`: `test_reply_to_another_request_is_caught` broke the test's own comparison of tasks. `test_reply_to_another_task_is_caught` breaks the worker's, in two ways.
+- `coordinator/leadership/test_replica_checks.py`: its stub also replaces the announcement of a plan. No expectation changed.

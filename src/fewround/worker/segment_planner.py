@@ -28,6 +28,7 @@ from fewround.protocol.exchange import Request
 from fewround.protocol.messages import Contribution, Task, count_rows
 from fewround.segments.format import SegmentHints
 from fewround.worker.idle import IdleQueue
+from fewround.worker.own_rows import choose_own_ranges
 from fewround.worker.read_timeout import access_state_file
 from fewround.worker.segment_builds import DatasetSegments
 from fewround.worker.segments.cache import CACHED_BYTES_PER_ROW
@@ -289,9 +290,7 @@ class SegmentPlanner:
         if segments.usage.record_hints(hints, sparse_names):
             self._next_check_times[task.dataset] = 0.0
             self._save_usages()
-        borrowed_ids = set(task.borrowed_block_ids)
-        ranges = tuple(rows for rows in task.ranges if rows[0] not in borrowed_ids)
-        if count_rows(ranges) > count_rows(self._job_ranges.get(job_id, ("", ()))[1]):
+        if ranges := choose_own_ranges(self._job_ranges.get(job_id, ("", ()))[1], task):
             self._job_ranges[job_id] = task.dataset, ranges
 
     def _record_borrowed_rows(self, task: Task, ranges: Ranges) -> None:

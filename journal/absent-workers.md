@@ -1,0 +1,55 @@
+# A night while a worker is down or paused
+
+## Problem
+
+The night should take at most 1.5 times as long while one of 100 workers is absent, which is about one more second. That had never been measured.
+
+Each of those workers owns 17 series of 24 million policy-months, and shares them with 16 peers. So a peer takes over one or two series, and about half a file of the night.
+Four workers with three series each give a peer the same share on one machine, which is what `benchmarks/faults.py --nights` runs. The machine had load averages of 10 to 60.
+
+## What such a night waited for
+
+| Wait | In 0.6.0 | Now |
+|---|---|---|
+| The commit's scan, for a worker that has just been paused | Until 4 s of silence | Until it is late, after about 0.35 s. The write also waits until it has ignored a probe for 1 s |
+| The hashes and the round of a worker that is paused during them | They are hedged after about 0.1 s | The same, unless its earlier pauses had raised its timeout |
+| A worker that is killed | None, since its connection closes | The same |
+| The 10 s for holders | None, if each added file has another holder | The same |
+| The write quorum | None, since it needs half of the workers | The same |
+
+We had expected a replica to decode the rows, at 130 ns each. It does not, because it has packed them in idle time. Its first pass over one series took 0.14 core-seconds.
+The takeovers that took 0.5 to 0.8 had opened segments in which the files of several owners were joined.
+
+## The changes
+
+The figures of single changes are from traced runs of one night each, with 12 delivered files, whose fits were not checked. A night without a fault took 0.75 to 1.1 s in them.
+One of four workers counted as few there, as one of 100 does, so its rows had separate tasks.
+
+| Change | Its own effect |
+|---|---|
+| A delivery is checked without late workers | With a worker that was paused 0.1 s earlier, the hashes began at 0.40 s instead of 3.13 |
+| The leader tells the workers their next rows, 2 s after one has disconnected, become silent or returned | A killed worker's rows were answered before the hashes had ended, instead of 0.1 to 0.4 s after the replica's own rows. The night after its return took 1.03 s instead of 1.32 and 1.61 |
+| Files that were restated during an absence return to their series, and a takeover of a night's files changes no owner | Not timed. Each such file had stayed with the replica, where it merged with nothing |
+| Each series of a night's replicas gets its own segment, up to 64 | Not timed alone. A takeover of one file loads 19 MB instead of 56 to 340, and the join of those segments, which took 9.7 s of idle time once, is eight times as rare |
+| A probe that is answered after over a second does not count as the link's delay | Three nights in which the same emulated worker was paused took 1.19, 1.14 and 1.34 s, instead of 1.04, 1.55 and 1.96 |
+
+**A false alarm must not change an outcome.** A commit without a worker reports it as silent, and its files as lacking replicas. So the commit makes its checks and hashes
+meanwhile, but writes only once that worker has been quiet for a second. If it answers sooner, the attempt is repeated with its files. A night with a pause just before it therefore takes at least 1.1 s.
+
+**The announcement** uses the scan with which the leader already counts replicas after a change of workers, so it waits for a leader without open jobs. On a busy cluster, the jobs load the same segments.
+A worker sums its borrowed rows for each registered model, also at the next basis, until a job no longer gives them to it.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| Every replica always keeps stored sums for its packed rows | A restated file invalidates the sums of its series, and a quarter of the series have one in each night. That is 4 passes of 0.14 core-seconds for each worker and night, and 17 for each new basis, against a night's 2.7 in 0.6.0. The takeover of a restated series would still need its pass |
+| The leader keeps each worker's last sums | They cover the files that the night replaces, and 98% of the workers have such a file. A worker's sums are also of no use at a new basis |
+| The leader repeats the last round as an idle job | It needs no new message, but costs an exchange of all workers for each model. A returned worker would also sum its segments before it has entered their late claims |
+| A night's hashes are hedged once they take 1.5 times the median | They are hedged at twice that time plus 0.5 s. An earlier hedge would gain at most a few tenths of a second, and a round that waits behind them needs its own cold hedge |
+
+## What stands in the way
+
+- A fault during the night finds the replicas cold. The worst peer then needs two passes, and a decode for each of that worker's files of the night.
+- A disk cache that cannot hold the replicas' segments leaves some series unpacked, and each takes about 3 s in a takeover without an announcement. At 400 million policy-months, the own and the replicas' segments take 3 GB, and each night adds 0.15.
+- The ordinary tail, from slower machines and stolen time, has the same hedges as before. Only their segments are smaller.
