@@ -129,6 +129,7 @@ def list_rare_values(
         return False
     position, row, count = ZERO, first_row, ZERO + table[0, 0]
     common_value, mask = ZERO + table[1, 0] - 1, (1 << bit_width) - 1
+    word_value_count = 57 // max(bit_width, 1)  # the bits of a word after any shift
     while row < stop_row:
         value_count, value, start, position = _read_run(data, position, bit_width, stop_row - row)
         if not value_count:
@@ -138,12 +139,18 @@ def list_rare_values(
         if is_packed or value != common_value:
             if count + value_count >= table.shape[1]:
                 return False
-            for offset in range(value_count):
+            offset = ZERO
+            while offset < value_count:
                 if is_packed:
                     bit = offset * bit_width
-                    value = (read_word(data, start + (bit >> 3)) >> (bit & 7)) & mask
+                    word = read_word(data, start + (bit >> 3)) >> (bit & 7)
+                    if word == common_value == 0:  # DuckDB packs 256 values for one claim
+                        offset += word_value_count
+                        continue
+                    value = word & mask
                 table[0, count + 1], table[1, count + 1] = row + offset, value
                 count += value != common_value
+                offset += 1
         row += value_count
     table[0, 0], table[1, 0] = count, common_value + 1
     return True

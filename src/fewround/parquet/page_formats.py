@@ -1,6 +1,7 @@
 """What the compiled decoder supports, and the steps between stored pages and a column."""
 
 from collections.abc import Callable
+from operator import itemgetter
 from typing import Any, NamedTuple
 
 import cramjam
@@ -65,6 +66,7 @@ _DECOMPRESSORS: dict[int, Callable[[memoryview, memoryview], int]] = {
     BROTLI: cramjam.brotli.decompress_into,
     LZ4_RAW: lambda source, target: cramjam.lz4.decompress_block_into(source, target, len(target)),
 }
+_get_page_fields = itemgetter(OFFSET, STORED_SIZE, DECODED_SIZE, LEVEL_SIZE, IS_COMPRESSED)
 
 
 class UnsupportedChunkError(Exception):
@@ -184,12 +186,12 @@ def parse_strings(entries: Bytes, entry_count: int) -> NDArray[np.object_]:
 
 def _decompress_pages(data: Bytes, pages: Pages, codec: int) -> Bytes:
     """Return the decompressed pages, and make the table `pages` refer to them."""
-    sizes = pages[:, DECODED_SIZE]
-    output = allocate_array(int(sizes.sum()), np.uint8)
-    source, target, position = data.data, output.data, 0
-    fields = pages[:, [OFFSET, STORED_SIZE, DECODED_SIZE, LEVEL_SIZE, IS_COMPRESSED]]
+    table = pages.tolist()
+    output = allocate_array(sum(page[DECODED_SIZE] for page in table), np.uint8)
+    source, target, position, positions = data.data, output.data, 0, []
     try:
-        for offset, stored_size, size, level_size, is_compressed in fields.tolist():
+        for offset, stored_size, size, level_size, is_compressed in map(_get_page_fields, table):
+            positions.append(position)
             raw_size = max(level_size, 0) if is_compressed else size
             target[position : position + raw_size] = source[offset : offset + raw_size]
             if raw_size < size:
@@ -200,5 +202,5 @@ def _decompress_pages(data: Bytes, pages: Pages, codec: int) -> Bytes:
             position += size
     except (cramjam.DecompressionError, ValueError) as error:
         raise UnsupportedChunkError from error
-    pages[:, OFFSET], pages[:, STORED_SIZE] = sizes.cumsum() - sizes, sizes
+    pages[:, OFFSET], pages[:, STORED_SIZE] = positions, pages[:, DECODED_SIZE]
     return output

@@ -2,11 +2,14 @@
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fewround.blocks import records
+from fewround.blocks.decoding import chunks
+from fewround.blocks.reading.reader import BlockUnavailableError
 from fewround.columns.construction import convert_column
 from fewround.columns.hashing import hash_rows
 from fewround.columns.rare_rows import RareColumn
@@ -118,3 +121,33 @@ def test_a_row_has_the_same_hash_in_any_batch():
     for start, count in ((0, 1), (17, 40), (2040, 2100)):
         part = convert_table(table.slice(start, count))
         assert hash_rows(part.columns, count, 7).tolist() == hashes[start : start + count].tolist()
+
+
+@pytest.mark.parametrize("page_version", ["1.0", "2.0"])
+def test_damaged_runs_give_the_values_or_the_error_of_the_plain_decoder(
+    data, monkeypatch, page_version
+):
+    def read_outcome(entry):
+        try:
+            return data.read_values(entry, "x")
+        except BlockUnavailableError:
+            return None
+
+    random, path = np.random.default_rng(0), data.directory / "a"
+    values = random.poisson(0.002, 6000) * random.integers(1, 6, 6000)
+    options = {"data_page_version": page_version, "max_rows_per_page": 2500}
+    data.write_file("a", {"x": values}, compression="none", **options)
+    chunk = pq.read_metadata(path).row_group(0).column(0)
+    content, outcomes = path.read_bytes(), set()
+    for position in range(4, 4 + chunk.total_compressed_size, 5):
+        damaged = bytearray(content)
+        damaged[position] ^= 1 << random.integers(8)
+        results = []
+        for minimum_row_count in (2**12, 2**20):
+            monkeypatch.setattr(chunks, "_MINIMUM_RARE_ROW_COUNT", minimum_row_count)
+            data = DataDirectory(data.root, 0)
+            path.write_bytes(damaged)
+            results.append(read_outcome(data.scan_files()["a"]))
+        assert results[0] == results[1]
+        outcomes.add(results[0] and results[0] == values.tolist())
+    assert outcomes == {None, False, True}
