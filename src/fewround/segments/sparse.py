@@ -111,7 +111,8 @@ def _select_sources(
 
     def select(column: Column, indices: NDArray[np.integer[Any]]) -> Column:
         selected = column if keeps_all else select_rows(column, indices)
-        return drop_unused_values(selected) if has_other_values else selected
+        is_affected = has_other_values and column.nulls is not None  # a join drops other entries
+        return drop_unused_values(selected) if is_affected else selected
 
     return SparseChunk(
         sources[rows].astype(np.uint32),

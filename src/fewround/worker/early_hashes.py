@@ -16,7 +16,7 @@ from fewround.protocol.schema import decode_schema
 from fewround.worker.segment_planner import SegmentPlanner
 from fewround.worker.segments.groups import group_restated_ranges
 
-_RANK = (-(2**31), 0.0)  # above every job, like the commit's own task
+EARLY_RANK = (-(2**31) - 1, 0.0)  # above every job and commit
 _MAXIMUM_CORE_ROW_COUNT = 2**24  # so a commit that is refused has delayed jobs by about a second
 
 
@@ -63,4 +63,4 @@ class EarlyHashPlanner:
         if not 0 < count_rows(ranges) <= limit:
             return None
         token = Token(0, secrets.token_hex(8), 0, "")
-        return Task(token, 0, _RANK, dataset, ranges, Raw(encode_value(request)))
+        return Task(token, 0, EARLY_RANK, dataset, ranges, Raw(encode_value(request)))

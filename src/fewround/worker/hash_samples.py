@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from functools import partial
 from pathlib import Path
 from threading import Lock
 
@@ -25,7 +26,7 @@ from fewround.protocol.hash_samples import (
     merge_hash_samples,
 )
 from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
-from fewround.worker.early_hashes import EarlyHashPlanner
+from fewround.worker.early_hashes import EARLY_RANK, EarlyHashPlanner
 from fewround.worker.read_timeout import access_state_file
 from fewround.worker.tasks import TaskService
 
@@ -99,7 +100,8 @@ class HashSampleService:
                 return computed
             reply = computed
             new = await asyncio.to_thread(_merge_by_range, missing, reply.aggregate.samples)
-            await asyncio.to_thread(self._save_samples, task.dataset, request, new)
+            is_written = task.rank != EARLY_RANK  # the commit's own task then writes all samples
+            await asyncio.to_thread(self._save_samples, task.dataset, request, new, is_written)
             samples |= new
         aggregate = replace(reply.aggregate, samples=list(samples.items()))
         return replace(reply, row_count=count_rows(task.ranges), aggregate=aggregate)
@@ -131,7 +133,7 @@ class HashSampleService:
         }
 
     def _save_samples(
-        self, dataset: str, request: HashRequest, new: dict[RowRange, HashSample]
+        self, dataset: str, request: HashRequest, new: dict[RowRange, HashSample], is_written: bool
     ) -> None:
         maximum_hash = add_rate_margin(request.maximum_hash)
         with self._locks[dataset]:
@@ -148,8 +150,9 @@ class HashSampleService:
                 if self._scanner.find_files(dataset, rows[0])
             }
             saved = self._saved[dataset] = _SavedHashSamples(settings, samples)
-            path = self._directory / dataset
-            access_state_file(lambda: save_cached_value(path, HASH_FORMAT, saved, is_synced=False))
+            if is_written:
+                save = partial(save_cached_value, self._directory / dataset, HASH_FORMAT, saved)
+                access_state_file(partial(save, is_synced=False))
 
     def _load_samples(self, dataset: str) -> _SavedHashSamples | None:
         if dataset not in self._saved:

@@ -65,12 +65,16 @@ def add_segment_strata(
     # The rows whose claims the sums still lack.
     others = selection if keeps_slots else SegmentSelection(segment, has_other_labels)
     sparse_names = list_role_names(segment, names, *SPARSE_ROLES)
-    defaults = StratumAccumulator(basis)
+    # If only the response has a default, a claim changes no Hessian, and one pass suffices.
+    corrections = StratumAccumulator(basis, subtracts_zeros=keeps_slots)
     for batch in iterate_sparse_rows(others, sparse_names, names, check_interrupt):
-        cleared = clear_sparse_columns(segment, batch)
-        if not (accumulator.add_batch(batch, labels) and defaults.add_batch(cleared, labels)):
+        if not (keeps_slots or accumulator.add_batch(batch, labels)):
             return False
-    if not accumulator.subtract_sums(defaults):
+        rows = batch if keeps_slots else clear_sparse_columns(segment, batch)
+        if not corrections.add_batch(rows, labels):
+            return False
+    correct_sums = accumulator.add_differences if keeps_slots else accumulator.subtract_sums
+    if not correct_sums(corrections):
         raise RefusalError("invalid_value", "The sparse rows dominate the sums.")
     return True
 

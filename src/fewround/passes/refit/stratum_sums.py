@@ -43,7 +43,9 @@ def exceeds_memory_limit(strata: Mapping[Any, FloatArray]) -> bool:
 
 
 class StratumAccumulator:
-    def __init__(self, basis: SumsBasis) -> None:
+    def __init__(self, basis: SumsBasis, subtracts_zeros: bool = False) -> None:
+        """`subtracts_zeros` is as in `SumsAccumulator`."""
+        self._subtracts_zeros = subtracts_zeros
         self.sums: dict[Stratum, FloatArray] = {}
         self.null_sums = np.zeros(NULL_SUM_COUNT)
         self.basis = basis
@@ -102,19 +104,33 @@ class StratumAccumulator:
 
     def subtract_sums(self, other: "StratumAccumulator") -> bool:
         """Return False if the difference has lost more digits than `MERGING_FACTOR` allows."""
-        self.null_sums -= other.null_sums
+        self._add_strata(other, -1.0)
+        return bool((other._sum_losses() <= self._sum_losses()).all())
+
+    def add_differences(self, other: "StratumAccumulator") -> bool:
+        """Like `subtract_sums`, for the addends of one that `subtracts_zeros`."""
+        former_losses = self._sum_losses()
+        self._add_strata(other, 1.0)
+        return bool((former_losses <= 2 * self._sum_losses()).all())
+
+    def _add_strata(self, other: "StratumAccumulator", sign: float) -> None:
+        self.null_sums += sign * other.null_sums
         for stratum, sums in other.sums.items():
-            self.sums[stratum] = self.sums.get(stratum, 0.0) - sums
-        remainders, subtracted = (
-            sum((sums[:GRADIENT] for sums in item.sums.values()), np.zeros(GRADIENT))
-            for item in (self, other)
-        )
-        return bool((subtracted <= remainders).all())
+            self.sums[stratum] = self.sums.get(stratum, 0.0) + sign * sums
+
+    def _sum_losses(self) -> FloatArray:
+        """Return the deviance and the Pearson sum of all strata."""
+        return sum((sums[:GRADIENT] for sums in self.sums.values()), np.zeros(GRADIENT))
 
     def _add_rows(self, stratum: Stratum, rows: EncodedBatch) -> None:
         basis = self.basis
         sums = compute_sums(
-            basis.design, self._family, basis.estimate, [rows], null_intercept=basis.null_intercept
+            basis.design,
+            self._family,
+            basis.estimate,
+            [rows],
+            null_intercept=basis.null_intercept,
+            subtracts_zeros=self._subtracts_zeros,
         )
         self.add_sums(stratum, sums)
 
