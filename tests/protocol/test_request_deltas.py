@@ -1,10 +1,12 @@
 """A connection carries a job's design once."""
 
 import random
+from unittest.mock import Mock
 
 import pytest
 from msgspec import Raw
 
+from fewround.protocol import request_deltas
 from fewround.protocol.codec import encode_value
 from fewround.protocol.messages import Task, Token, decode_coordinator_message
 from fewround.protocol.request_deltas import RequestDeltas
@@ -47,3 +49,17 @@ def test_request_for_another_base_is_rejected():
     transmit_task(RequestDeltas(), receiver, create_task("a", 2**16, 0))
     with pytest.raises(ValueError, match="damaged"):
         transmit_task(sender, receiver, create_task("a", 2**15, 1))
+
+
+def test_connections_with_different_histories_share_their_work_again(monkeypatch):
+    ends = [(RequestDeltas(), RequestDeltas()) for _ in range(20)]
+    for index, pair in enumerate(ends):
+        transmit_task(*pair, create_task("a", 2**15, index % 4))
+    compress_request, calls = Mock(wraps=request_deltas._compress_request), []
+    monkeypatch.setattr(request_deltas, "_compress_request", compress_request)
+    for job_id in "ab":
+        task = create_task(job_id, 2**15, "next")
+        for pair in ends:
+            transmit_task(*pair, task)
+        calls.append(compress_request.call_count)
+    assert calls == [20, 21]

@@ -70,7 +70,8 @@ def _decode_array(code: int, content: memoryview) -> Any:
         array = np.frombuffer(data, dtype="<f8").reshape(shape).copy()  # the copy is aligned
     else:
         raise ValueError(f"unknown extension type {code}")
-    if not np.isfinite(array).all():
+    # The sum of squares is faster. It is finite unless a value is not, or is very large.
+    if not (math.isfinite(np.vdot(array, array)) or np.isfinite(array).all()):
         raise ValueError("array has a value that is not finite")
     return array
 

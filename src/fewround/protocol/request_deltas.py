@@ -4,13 +4,14 @@ They repeat the design, so only the first one carries it.
 """
 
 import functools
+from bisect import bisect
+from itertools import accumulate
 
 import zstandard
 from msgspec import DecodeError, Raw, msgpack
 from msgspec.structs import replace
 
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
-from fewround.lru import LruCache
 from fewround.protocol.messages import Task
 
 _MINIMUM_PACKED_BYTES = 2**12
@@ -21,37 +22,67 @@ _MAXIMUM_HASH_LOG = 22
 _decode_frame = msgpack.Decoder(memoryview).decode
 
 
+class _History:
+    """The last request of each recent job, from the least recent one. It never changes."""
+
+    def __init__(self, requests: dict[str, bytes]) -> None:
+        self.requests = requests
+
+    def add_request(self, job_id: str, request: bytes) -> "_History":
+        others = (item for item in reversed(self.requests.items()) if item[0] != job_id)
+        items = [(job_id, request), *others]
+        sizes = (max(len(x), _CAPACITY_BYTES // _MAXIMUM_JOB_COUNT) for _, x in items)
+        count = bisect(list(accumulate(sizes)), _CAPACITY_BYTES)
+        return _History(dict(reversed(items[:count])))
+
+
+class _Packer:
+    """Packs one request of one job, once for all connections that have the same `_History`."""
+
+    def __init__(self, job_id: str, request: Raw) -> None:
+        self.job_id, self.request, self._content = job_id, request, bytes(request)
+        self.results: dict[_History, tuple[_History, Raw]] = {}
+        self._successors: dict[tuple[tuple[str, bytes], ...], _History] = {}
+
+    def pack_request(self, history: _History) -> tuple[_History, Raw]:
+        """Equal successors are one object, so connections that have differed share one again."""
+        successor = history.add_request(self.job_id, self._content)
+        successor = self._successors.setdefault(tuple(successor.requests.items()), successor)
+        packed = _compress_request(history.requests.get(self.job_id, b""), self._content)
+        return self.results.setdefault(history, (successor, packed))
+
+
+_EMPTY_HISTORY = _History({})
+
+
 class RequestDeltas:
     """Each end of a connection has one, and passes it every task in the order of sending."""
 
-    _latest: tuple[Raw, bytes] = Raw(), b""  # so that all connections share one copy of it
+    _packer = _Packer("", Raw())  # of the latest request of any connection
 
     def __init__(self) -> None:
-        self._requests: LruCache[str, bytes] = LruCache(  # by job id
-            _CAPACITY_BYTES,
-            lambda request: max(len(request), _CAPACITY_BYTES // _MAXIMUM_JOB_COUNT),
-        )
+        self._history = _EMPTY_HISTORY
 
     def pack_task(self, task: Task) -> Task:
-        if len(task.request) < _MINIMUM_PACKED_BYTES:
+        if len(request := task.request) < _MINIMUM_PACKED_BYTES:
             return task
-        if task.request is not (latest := RequestDeltas._latest[0]) and task.request != latest:
-            RequestDeltas._latest = task.request, bytes(task.request)
-        request, job_id = RequestDeltas._latest[1], task.token.job_id
-        base = self._requests.get_value(job_id) or b""
-        self._requests.put_value(job_id, request)
-        return replace(task, request=_compress_request(base, request), is_request_packed=True)
+        packer, job_id = RequestDeltas._packer, task.token.job_id
+        if job_id != packer.job_id or (request is not packer.request and request != packer.request):
+            packer = RequestDeltas._packer = _Packer(job_id, request)
+        history = self._history
+        self._history, packed = packer.results.get(history) or packer.pack_request(history)
+        return replace(task, request=packed, is_request_packed=True)
 
     def unpack_task(self, task: Task) -> Task:
         """Raise `ValueError` if the request is damaged, or was compressed against another one."""
         if not task.is_request_packed:
             return task
-        base = self._requests.get_value(task.token.job_id) or b""
+        base = self._history.requests.get(task.token.job_id, b"")
         try:
             request = _decompress_request(base, bytes(_decode_frame(task.request)))
         except (zstandard.ZstdError, DecodeError) as error:
             raise ValueError(f"the request of task {task.index} is damaged: {error}") from None
-        self._requests.put_value(task.token.job_id, request)
+        self._history = self._history.add_request(task.token.job_id, request)
         return replace(task, request=Raw(request), is_request_packed=False)
 
 
