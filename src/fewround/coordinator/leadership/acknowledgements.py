@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Collection, Set
 from contextlib import nullcontext, suppress
 from typing import NoReturn
 
@@ -29,6 +29,7 @@ from fewround.store.repository import Repository
 _RECORD_NAME = "all/"
 _CHECK_SECONDS = 0.1
 _RETRANSMISSION_SECONDS = 1.0
+_UNAWAITED_REQUESTS_PER_SECOND = 250  # a run's jobs make decisions all the time
 _CHANGE_TIMEOUT_SECONDS = 2.0
 _LISTING_TIMEOUT_SECONDS = 0.5
 _RESPONSE_TIMEOUT_SECONDS = 20.0  # below the time after which a client repeats a stalled request
@@ -55,6 +56,7 @@ class Acknowledgements:
         self._inherited_revision = repository.decision_revision  # the earlier leaders' last
         self._awaited_revision = 0  # the highest that `_poll_revision` has requested
         self._missing_count = 0  # of replies; with fewer, no awaited revision is confirmed
+        self._spreading_time = 0.0  # until then, only a waiting caller sends requests
         self._has_replies = asyncio.Event()
         self._has_disconnection = asyncio.Event()
         self._change_lock = asyncio.Lock()
@@ -123,7 +125,8 @@ class Acknowledgements:
         while True:
             await _wait_for_event(self._has_disconnection)
             if is_serving():
-                self._poll_revision(self._repository.decision_revision)
+                if time.monotonic() >= self._spreading_time:
+                    self._poll_revision(self._repository.decision_revision)
                 await self._advance_change()
 
     async def update_quorum(self) -> None:
@@ -200,11 +203,13 @@ class Acknowledgements:
             self._request_revision(due & self._list_followers())
         return False
 
-    def _request_revision(self, workers: Iterable[str]) -> None:
+    def _request_revision(self, workers: Collection[str]) -> None:
         """Relays get one record for consecutive sends of one object, so `_request` is reused."""
         store_revision, now = self._repository.store_revision, time.monotonic()
         if self._request.store_revision != store_revision:
             self._request = RevisionRequest(store_revision)
+        delay = len(workers) / _UNAWAITED_REQUESTS_PER_SECOND
+        self._spreading_time = max(self._spreading_time, now + delay)
         for worker in workers:
             self._request_times[worker] = now
             self._send_message(worker, self._request)
