@@ -181,11 +181,11 @@ def merge_aggregates(aggregates: Sequence[Aggregate]) -> Aggregate:
     merged = Aggregate(errors=[error for aggregate in aggregates for error in aggregate.errors])
     if merged.errors:
         return merged
-    for aggregate in aggregates:
-        merged.samples += aggregate.samples
-        if aggregate.labels != merged.labels:  # most workers have seen the same ones
-            for name, labels in aggregate.labels.items():
-                merged.labels.setdefault(name, set()).update(labels)
+    merged.samples = [sample for aggregate in aggregates for sample in aggregate.samples]
+    # Replies that have passed through a relay share most of their sets.
+    sets = {(name, id(x)): x for aggregate in aggregates for name, x in aggregate.labels.items()}
+    for (name, _), labels in sets.items():
+        merged.labels.setdefault(name, set()).update(labels)
     if patterns := [aggregate.pattern for aggregate in aggregates if aggregate.pattern]:
         total = RunningSum(patterns[0].size)
         for aggregate in aggregates:

@@ -18,6 +18,7 @@ from fewround.coordinator.connections.worker_socket import (
     serve_socket,
     start_runner,
 )
+from fewround.coordinator.relays.common_labels import CommonLabels
 from fewround.coordinator.relays.records import (
     Admission,
     ConnectionClosed,
@@ -76,6 +77,7 @@ class Relay:
         self._waiting_ids: set[int] = set()  # their large messages wait for the coordinator
         self._held_replies: dict[int, tuple[Contribution, asyncio.Event]] = {}  # by connection
         self._subtotals = Subtotals()
+        self._labels = CommonLabels()
 
     async def connect_worker(self, request: web.Request) -> web.StreamResponse:
         worker, connection_id = WorkerSocket(request), next(self._connection_ids)
@@ -108,9 +110,7 @@ class Relay:
         if reply := _decode_reply(content, _SUMMABLE_TAG):
             await self._hold_reply(connection_id, reply, len(content))
             return True
-        if MINIMUM_SHARED_BYTES <= len(content) < MINIMUM_UPLOAD_BYTES and self._share_reply(
-            connection_id, content
-        ):
+        if len(content) < MINIMUM_UPLOAD_BYTES and self._forward_reply(connection_id, content):
             await self.channel.writable.wait()
             return True
         if len(content) < _SMALL_MESSAGE_BYTES:
@@ -126,16 +126,18 @@ class Relay:
         )
         return True
 
-    def _share_reply(self, connection_id: int, content: bytes) -> bool:
+    def _forward_reply(self, connection_id: int, content: bytes) -> bool:
         """Return whether `content` is a reply that was forwarded as a `DecodedReply`."""
         if (reply := _decode_reply(content, _REPLY_TAG)) is None:
             return False
-        sums = reply.aggregate.sums
-        if sums.nbytes < MINIMUM_SHARED_BYTES or not (location := self._sums.write_sums(sums)):
-            return False
-        reply.aggregate.sums = location  # type: ignore[assignment]  # it is decoded as an array
-        record = DecodedReply(connection_id, reply, len(content))
-        self.channel.send_record(record, max(len(content) - sums.nbytes, 0), _BATCH_DELAY_SECONDS)
+        sums, byte_count = reply.aggregate.sums, len(content)
+        if sums.nbytes >= MINIMUM_SHARED_BYTES:
+            if (location := self._sums.write_sums(sums)) is None:
+                return False
+            reply.aggregate.sums = location  # type: ignore[assignment]  # decoded as an array
+            byte_count = max(byte_count - sums.nbytes, 0)
+        record = DecodedReply(connection_id, reply, self._labels.remove_labels(reply), len(content))
+        self.channel.send_record(record, byte_count, _BATCH_DELAY_SECONDS)
         return True
 
     async def _hold_reply(self, connection_id: int, reply: Contribution, byte_count: int) -> None:

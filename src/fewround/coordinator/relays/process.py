@@ -18,6 +18,7 @@ from fewround.coordinator.connections.worker_socket import Credentials, Rejectio
 from fewround.coordinator.core.reply_sums import HeldContribution, HeldSums, Subtotal
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
 from fewround.coordinator.leadership.service import Coordinator
+from fewround.coordinator.relays.common_labels import restore_labels
 from fewround.coordinator.relays.records import (
     Admission,
     ConnectionClosed,
@@ -179,6 +180,7 @@ class RelayProcess:
     def _handle_record(self, record: RelayRecord) -> None:
         if isinstance(record, DecodedReply):
             if connection := self.connections.get(record.connection_id):
+                restore_labels(record.reply.aggregate, record.common_labels)
                 connection.handle_reply(record.reply, record.byte_count)
         elif isinstance(record, RelayedMessage):
             if connection := self.connections.get(record.connection_id):

@@ -67,10 +67,11 @@ class SentTasks(_Record):
 
 
 class DecodedReply(_Record):
-    """A valid reply, whose sums are in the memory of `shared_sums`."""
+    """A valid reply, whose sums may be in the memory of `shared_sums`."""
 
     connection_id: int
     reply: Contribution
+    common_labels: bytes  # see `restore_labels`
     byte_count: int  # as the worker has sent it
 
 
