@@ -1,30 +1,38 @@
-"""Times the parts of a night and of a fit in which no worker has a task.
+"""Times the leader in a night, in a fit and under concurrent clients.
 
 Three real coordinators use etcd and TLS, and the workers are emulated. Each night's delivery has
 one part for each worker, which adds files and removes earlier ones by their paths. Row counts are
 checked, and estimates are not.
+
+It prints the parts of a request in which no worker has a task, and the CPU time of the leader and
+its relays. Times are in seconds. The parts need a trace, which adds to the leader's CPU time.
 """
 
 import argparse
 import json
+import multiprocessing
 import random
 import statistics
 import sys
 import tempfile
 import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 from emulated_cluster import EmulatedCluster
 from emulated_workers import EmulatedDataset
+from jobs.book_cases import create_model
 from nights.emulated import run_commands, wait_for_idle_coordinators
 from support import DATASET, create_unseen_formula
 
-from fewround import Client
+from fewround import Client, ClientError
 from fewround.protocol.deliveries import Addition, Delivery
 from fewround.protocol.delivery_files import encode_delivery
 
-CASES = ("night", "run-command", "fit", "fit-command")
+CASES = ("night", "run-command", "fit", "fit-command", "clients")
+_MAXIMUM_CLIENT_PROCESS_COUNT = 20
 
 
 class TracedCluster(EmulatedCluster):
@@ -42,6 +50,33 @@ class TracedCluster(EmulatedCluster):
         lines = (self.directory / self.leader_name / "trace.jsonl").read_text().split("\n")[:-1]
         events = (event for event in map(json.loads, lines) if event[1] in ("sent", "reply"))
         return [event[:3] for event in events if start_time <= event[0] <= end_time]
+
+
+def get_cpu_seconds(processes):
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
+def run_client(config, truth, row_count, deadline):
+    """Return the seconds of each of one client's fits, or None for one that has failed."""
+    generator, latencies = random.Random(), []
+    while (start_time := time.time()) < deadline:
+        client = Client(config, on_notice=lambda _: None)
+        try:
+            fit = client.fit(DATASET, create_unseen_formula(truth, generator), exposure="exposure")
+        except ClientError as error:
+            print(error, file=sys.stderr)
+            latencies.append(None)
+            continue
+        latencies.append(time.time() - start_time)
+        if fit.document["manifest"]["snapshot_row_count"] != row_count:
+            raise AssertionError(f"expected {row_count} rows in job {fit.job_id}")
+    return latencies
+
+
+def run_client_threads(thread_count, *arguments):
+    with ThreadPoolExecutor(thread_count) as executor:
+        futures = [executor.submit(run_client, *arguments) for _ in range(thread_count)]
+        return [seconds for future in futures for seconds in future.result()]
 
 
 class Cases:
@@ -63,13 +98,15 @@ class Cases:
     def create_formula(self):
         return create_unseen_formula(self.cluster.truth, self.generator)
 
-    def register_models(self):
+    def register_models(self, families=("poisson",)):
         client = self.create_client()
         client.create_dataset(DATASET, self.dataset.worker_count, 2)
         client.commit_dataset(DATASET, idempotency_key="night-0")
+        client.alter_dataset(DATASET, require_deliveries=True)
         for index in range(self.model_count):
-            settings = {"exposure": "exposure", "max_rate_change": None, "max_delivery_ratio": 1e6}
-            client.create_model(f"model-{index}", DATASET, self.create_formula(), **settings)
+            model = create_model(self.create_formula(), families[index % len(families)])
+            limits = {"max_rate_change": None, "max_delivery_ratio": 1e6}
+            client.create_model(f"model-{index}", DATASET, **model["options"], **limits)
         client.run_models(DATASET, snapshot="latest")
 
     def write_delivery(self):
@@ -94,11 +131,34 @@ class Cases:
             paths[-1].write_bytes(b"".join(encode_delivery(delivery)))
         return paths
 
+    def read_cpu_seconds(self):
+        leader = self.cluster.leader
+        return np.array([get_cpu_seconds([leader]), get_cpu_seconds(leader.children())])
+
+    def time_clients(self, client_count, seconds):
+        """Return the figures of clients that each fit one new formula after another."""
+        process_count = min(client_count, _MAXIMUM_CLIENT_PROCESS_COUNT)
+        with multiprocessing.Pool(process_count) as pool:
+            before, start_time = self.read_cpu_seconds(), time.time()
+            options = self.cluster.config, self.cluster.truth, self.row_count, start_time + seconds
+            counts = (len(range(x, client_count, process_count)) for x in range(process_count))
+            groups = pool.starmap(run_client_threads, [(count, *options) for count in counts])
+        outcomes = [outcome for group in groups for outcome in group]
+        latencies = [outcome for outcome in outcomes if outcome is not None]
+        leader_seconds, relay_seconds = (self.read_cpu_seconds() - before) / len(latencies)
+        return {
+            "fits per second": len(latencies) / (time.time() - start_time),
+            "failed fits": len(outcomes) - len(latencies),
+            "slowest fit": max(latencies),
+            "leader's CPU per fit": leader_seconds,
+            "relays' CPU per fit": relay_seconds,
+        }
+
     def time_case(self, case):
-        """Return the Unix times of the request's start and end, and the leader's CPU seconds."""
+        """Return the Unix times of the request's start and end, and `read_cpu_seconds` for it."""
         output, results = self.directory / "result.json", self.directory / "results"
         paths = self.write_delivery() if case in ("night", "run-command") else []
-        start_cpu_seconds = sum(self.cluster.leader.cpu_times()[:2])
+        start_cpu_seconds = self.read_cpu_seconds()
         formula, start_time = self.create_formula(), time.time()
         if case == "night":
             self.create_client().run_models(DATASET, delivery=paths)
@@ -119,7 +179,7 @@ class Cases:
                 output,
             )
             run_commands(self.cluster, [words])
-        end_time, cpu_seconds = time.time(), sum(self.cluster.leader.cpu_times()[:2])
+        end_time, cpu_seconds = time.time(), self.read_cpu_seconds()
         if paths:
             names = (f"model-{index}" for index in range(self.model_count))
             documents = [x.document for x in map(self.create_client().get_model_fit, names)]
@@ -148,33 +208,48 @@ def parse_arguments():
     parser.add_argument("--files", type=int, default=40_000)
     parser.add_argument("--changed-files", type=int, default=800, help="added in each night")
     parser.add_argument("--models", type=int, default=1)
+    parser.add_argument("--families", nargs="+", default=["poisson"], help="of the models, in turn")
+    parser.add_argument("--clients", type=int, default=20)
+    parser.add_argument("--client-seconds", type=float, default=15, help="in which fits start")
+    parser.add_argument("--task-seconds", type=float, default=0.0, help="of each reply")
+    parser.add_argument("--emulators", type=int, default=1, help="processes")
+    parser.add_argument("--no-trace", action="store_true", help="omits the parts")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
     parser.add_argument("--repeats", type=int, default=3, help="after one that is not counted")
     return parser.parse_args()
+
+
+def measure_case(cases, case, arguments):
+    if case == "clients":
+        return cases.time_clients(arguments.clients, arguments.client_seconds)
+    start_time, end_time, (leader_seconds, relay_seconds) = cases.time_case(case)
+    figures = {"total": end_time - start_time}
+    if not arguments.no_trace:
+        time.sleep(0.3)  # the leader writes its trace periodically
+        figures = divide_time(cases.cluster.read_events(start_time, end_time), start_time, end_time)
+    return figures | {"leader's CPU": leader_seconds, "relays' CPU": relay_seconds}
 
 
 def main():
     arguments = parse_arguments()
     initial_count = arguments.files // arguments.workers
     dataset = EmulatedDataset(arguments.workers, initial_count, 10**6, 10**6, scales_sums=True)
+    cluster_type = EmulatedCluster if arguments.no_trace else TracedCluster
     with (
         tempfile.TemporaryDirectory() as name,
-        TracedCluster(Path(name), dataset, uses_etcd=True) as cluster,
+        cluster_type(Path(name), dataset, uses_etcd=True) as cluster,
     ):
-        cluster.start_nodes(1)
+        cluster.start_nodes(arguments.emulators, arguments.task_seconds)
         cases = Cases(cluster, Path(name), arguments)
-        cases.register_models()
+        cases.register_models(arguments.families)
         for case in arguments.cases:
             rows = []
             for _ in range(arguments.repeats + 1):
                 wait_for_idle_coordinators(cluster)
-                *interval, cpu_seconds = cases.time_case(case)
-                time.sleep(0.3)  # the leader writes its trace periodically
-                rows.append(divide_time(cluster.read_events(*interval), *interval))
-                rows[-1]["leader's CPU"] = cpu_seconds
+                rows.append(measure_case(cases, case, arguments))
             columns = {key: [row[key] for row in rows[1:]] for key in rows[0]}
             figures = (
-                f"{key} {statistics.median(values):.3f} s (worst {max(values):.3f})"
+                f"{key} {statistics.median(values):.3f} ({min(values):.3f} to {max(values):.3f})"
                 for key, values in columns.items()
             )
             print(f"{case}: {', '.join(figures)}", flush=True)
