@@ -99,6 +99,11 @@ def configure_allocator() -> None:
         ctypes.CDLL(None).mallopt(option, value)
 
 
+def trim_heap() -> None:
+    """Return the allocator's free pages to the kernel."""
+    ctypes.CDLL(None).malloc_trim(0)
+
+
 @functools.cache  # the search for libraries is slow, and a forked process inherits its effect
 def limit_library_threads() -> None:
     """Keep BLAS in the calling thread: a node decides its own parallelism."""

@@ -6,12 +6,13 @@ reservations have a capacity of their own. See journal/leader-memory-account.md.
 """
 
 import asyncio
-import ctypes
 import itertools
 from collections.abc import Callable
 from enum import Enum
 from functools import lru_cache
 from typing import Self
+
+from fewround.node import trim_heap
 
 _CAPACITY_BYTES = 3 * 2**29
 _SMALL_CAPACITY_BYTES = 2**28
@@ -47,6 +48,10 @@ class Reservation:
     @property
     def is_large(self) -> bool:
         return self.byte_count > _MAXIMUM_SMALL_BYTES
+
+    @property
+    def is_worth_trimming(self) -> bool:
+        return self.byte_count >= _MINIMUM_TRIMMED_BYTES
 
     def request_bytes(self, byte_count: int) -> asyncio.Future[None] | None:
         """Grow to `byte_count`, and return None. If that must wait, return the future grant."""
@@ -97,7 +102,7 @@ class MemoryAccount:
 
     def reduce_reservation(self, reservation: Reservation, byte_count: int) -> None:
         if reservation.byte_count - byte_count >= _MINIMUM_TRIMMED_BYTES:
-            asyncio.get_running_loop().run_in_executor(None, ctypes.CDLL(None).malloc_trim, 0)
+            asyncio.get_running_loop().run_in_executor(None, trim_heap)
         self._waiters.discard(reservation)
         reservation.grant = None
         self._set_bytes(reservation, min(reservation.byte_count, byte_count))

@@ -80,10 +80,12 @@ class RunningSum:
         blocks.put(indices, selected.view(_BLOCK_TYPE))
 
     def compute_total(self) -> FloatArray:
-        total = self._get_total(0)[: self._size].copy()
+        """Return the sum in the memory of the tree, which is then empty."""
+        total = self._get_total(0)
         for addend in self._totals[1:]:
-            total += addend[: self._size]
-        return total
+            total += addend
+        self._totals, self._count = [], 0
+        return total[: self._size]
 
     def _get_total(self, level: int) -> FloatArray:
         if level == len(self._totals):

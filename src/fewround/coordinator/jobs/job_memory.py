@@ -14,7 +14,7 @@ from fewround.coordinator.driver import Driver
 from fewround.coordinator.foreground import run_in_foreground
 from fewround.coordinator.memory_account import MemoryKind, Reservation, get_memory_account
 from fewround.model.design.design import Design, Roles
-from fewround.node import defer_cancellation
+from fewround.node import defer_cancellation, trim_heap
 from fewround.passes.group_totals import GroupTotalsRequest
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.exchange import Request
@@ -70,7 +70,10 @@ class JobMemory:
         if not self.is_large:
             return await run_in_foreground(function, *arguments)
         async with _get_step_slots(asyncio.get_running_loop()):
-            return await defer_cancellation(run_in_foreground(function, *arguments))
+            value = await defer_cancellation(run_in_foreground(function, *arguments))
+        if self.reservation.is_worth_trimming:  # a result's objects reuse no freed array
+            await asyncio.to_thread(trim_heap)
+        return value
 
     @contextmanager
     def hold_replies(self, sum_count: int, reply_count: int) -> Iterator[None]:

@@ -1,8 +1,14 @@
 """A relay's sums of the replies that the leader has accepted."""
 
+import asyncio
+
 from fewround.coordinator.core.reply_sums import Subtotal
+from fewround.node import trim_heap
 from fewround.protocol.messages import Contribution, Token
 from fewround.protocol.sparse_sums import RunningSum, drop_zero_blocks
+
+_MINIMUM_TRIMMED_BYTES = 2**23  # the freed sums of 2,000 parameters would keep 130 MiB in a relay
+_TRIM_DELAY_SECONDS = 0.5  # the subtotal is sent first
 
 
 class Subtotals:
@@ -21,7 +27,10 @@ class Subtotals:
         if token not in self._sums:
             return None
         total, indices = self._sums.pop(token)
-        sums, pattern = drop_zero_blocks(total.compute_total())
+        dense_sums = total.compute_total()
+        if dense_sums.nbytes >= _MINIMUM_TRIMMED_BYTES:
+            asyncio.get_running_loop().call_later(_TRIM_DELAY_SECONDS, trim_heap)
+        sums, pattern = drop_zero_blocks(dense_sums)
         subtotal = Subtotal(sums, pattern=pattern, indices=indices)
         return subtotal if subtotal.is_finite() else None
 
