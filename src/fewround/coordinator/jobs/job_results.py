@@ -52,7 +52,7 @@ class JobResults:
         self._assignment_logs: dict[str, tuple[str, LogHead]] = {}  # with its id, by dataset
 
     async def save_result(self, status: JobStatus, execution: Execution, result: Result) -> None:
-        async with self._assignment_lock.acquire(status.kind):
+        async with self._assignment_lock.acquire(status.kind, status.priority):
             log_id, head = self._assignment_logs.get(status.dataset, ("", LogHead()))
             saved = await run_in_foreground(
                 create_saved_result, result, execution.records, execution.snapshot, head
@@ -104,7 +104,7 @@ class JobResults:
             content = insert_blocks(saved, blocks, listed.block_count)
             return content if manifest == "full" else convert_to_compact(content)
 
-        async with self._rendering_lock.acquire(status.kind):
+        async with self._rendering_lock.acquire(status.kind, status.priority):
             return await defer_cancellation(asyncio.to_thread(render_document))
 
     async def load_split_result(self, job_id: str) -> bytes:
@@ -141,7 +141,7 @@ class JobResults:
         snapshot = await self._repository.load_snapshot(status.dataset, status.snapshot)
         if listed := self._block_lists.find_blocks(snapshot):
             return listed
-        async with self._rendering_lock.acquire(status.kind):
+        async with self._rendering_lock.acquire(status.kind, status.priority):
             return await defer_cancellation(
                 asyncio.to_thread(self._block_lists.load_blocks, snapshot)
             )
@@ -157,7 +157,7 @@ class JobResults:
                 create_expansion, saved, listed, assignments, status.assignment_indices
             )
 
-        async with self._expansion_lock.acquire(status.kind):
+        async with self._expansion_lock.acquire(status.kind, status.priority):
             return await defer_cancellation(run_steps())
 
     async def delete_job(self, status: JobStatus, submitter: Submitter, event: str) -> None:
@@ -174,7 +174,7 @@ class JobResults:
                 )
 
         check_unused()
-        async with self._assignment_lock.acquire(status.kind):
+        async with self._assignment_lock.acquire(status.kind, status.priority):
             log_id = self._assignment_logs.get(status.dataset, ("",))[0]
             users = (job for job in self._repository.jobs.values() if job.assignment_log == log_id)
             if log_id and all(job.job_id == job_id for job in users):

@@ -110,7 +110,7 @@ class JobSubmissions:
         check = await self._check_submission(submission, submitter)
         async with (
             self._reserve_fits(submission),
-            self._submission_lock.acquire(get_job_kind(submission).name),
+            self._submission_lock.acquire(get_job_kind(submission).name, submission.priority),
         ):
             for other in list(self._unsaved_jobs.values()) if submission.idempotency_key else ():
                 if other.status.idempotency_key == submission.idempotency_key:
