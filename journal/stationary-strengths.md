@@ -59,6 +59,8 @@ Eight Poisson models had 60 postcodes in 6 districts, 40 vehicles in 8 makes and
 ## What remains
 
 Two factors at first [compared maxima at the other factor's effects](bugs/estimation/maxima-of-two-factors.md), and [could not leave a variance of 0](bugs/estimation/hidden-small-variance.md).
+Before those fixes, one of the 200 models from seed 7,000 was 0.14 standard errors from its dense form. After them, the 200 from seed 8,000, of which 59 have two factors, are all within 0.022, and refit to
+themselves within 0.002. In one of them, a slope with 0.3 degrees of freedom has strengths 6% apart, and so standard errors 2.7% apart, as it had before. The others are within 0.2%.
 
 Uncentred slopes by a parent [needed a constraint](bugs/estimation/uncentred-parent-slopes.md) beyond about 100 million claims.
 
