@@ -123,7 +123,8 @@ describes the present product. Add each new entry to this index, and mark the en
 | [The life of a segment in a worker](segment-lifecycle.md) | Current, except for what the next entry changes |
 | [Segments beyond the cache, and a worker's peak memory](segment-memory.md) | Current |
 | [One account for a worker's memory](worker-memory.md) | Current |
-| [What a night costs a worker](night-cost.md) | Current |
+| [What a night costs a worker](night-cost.md) | Current, except for what the next entry changes |
+| [The worker's part of a night](night-decoding.md) | Current |
 | [Fewer caches, and one store](derived-store.md) | Current |
 | [Row layouts](row-layouts.md) | Superseded by [Packed segments](packed-segments.md) |
 | [One decode for each fit, and one for concurrent fits](one-decode.md) | Current, except that [Binding and the pilot from segments](segment-pilot.md) replaces the stored samples and statistics |

@@ -160,3 +160,8 @@ Expected failures that now pass:
   The checks that a scan was whole and that a refusal had a cause now apply to every schedule, for the workers that no fault has hit. Before, they applied only without any fault.
 - `simulation/test_resuming_schedules.py`: `test_reply_to_another_request_is_caught` broke the test's own comparison of tasks. `test_reply_to_another_task_is_caught` breaks the worker's, in two ways.
 - `coordinator/leadership/test_replica_checks.py`: its stub also replaces the announcement of a plan. No expectation changed.
+
+## A night's decoding
+
+- `kernels/test_index_runs.py` lost the test of the cache of rare rows by an array's identity, since that cache is gone. `blocks/decoding/test_rare_columns.py` tests the rows that the decoder now returns.
+- `blocks/decoding/test_decoding.py` also compiles the new hash loop before it requires that nothing is compiled. No expectation changed.
