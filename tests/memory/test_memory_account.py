@@ -2,12 +2,14 @@
 
 import asyncio
 import random
+from unittest.mock import Mock
 
 import pytest
 
 from fewround.coordinator import memory_account, result_memory
 from fewround.coordinator.core import events
 from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
+from fewround.coordinator.jobs import job_memory
 from fewround.coordinator.memory_account import MemoryKind, Reservation, get_memory_account
 from tests.support.core_scenarios import Scenario
 from tests.support.stores import run_in_event_loop
@@ -53,6 +55,33 @@ async def test_holder_gets_the_priority_of_a_request_that_waits_for_it():
         request_bytes(CAPACITY, priority)
     await asyncio.sleep(0)
     assert priorities == [100]
+
+
+@run_in_event_loop
+async def test_job_that_waits_for_its_acceptance_does_not_block_others_for_ever(monkeypatch):
+    monkeypatch.setattr(job_memory, "_IDLE_SECONDS", 0.01)
+    early = job_memory.JobMemory(Mock(), "early", 0)
+    await early.reserve_bytes(CAPACITY)
+    first, second = request_bytes(CAPACITY), request_bytes(CAPACITY)
+    with early.allow_idling():
+        await asyncio.wait_for(first.grant, 60)
+    assert (first.byte_count, second.byte_count) == (CAPACITY, 0)
+
+
+@run_in_event_loop
+async def test_delayed_job_leaves_room_for_another_until_its_next_step():
+    driver = Mock(core=Mock(jobs={"delayed": Mock(delay_reason="unreachable_blocks")}))
+    delayed = job_memory.JobMemory(driver, "delayed", 0)
+    await delayed.reserve_bytes(int(0.7 * CAPACITY))
+    other = request_bytes(0.7 * CAPACITY)
+    await delayed.wait_for_exchange(asyncio.wait_for(other.grant, 60))
+    driver.wait_for_start = lambda _: asyncio.Event().wait()
+    step = asyncio.create_task(delayed.reserve_bytes(0))
+    await asyncio.sleep(0)
+    assert not step.done()
+    other.reduce_bytes(0)
+    await step
+    assert get_memory_account().used_bytes == int(0.7 * CAPACITY)
 
 
 @run_in_event_loop

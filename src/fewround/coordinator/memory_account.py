@@ -36,6 +36,7 @@ class Reservation:
         self.raise_priority: Callable[[int], None] | None = None
         self.sequence = next(account.sequence_numbers)
         self.byte_count = self.requested_bytes = 0
+        self.is_idle = False  # see `mark_idle`
         self.grant: asyncio.Future[None] | None = None  # while it waits
         self._account = account
 
@@ -64,6 +65,11 @@ class Reservation:
         if grant := self.request_bytes(byte_count):
             await grant
 
+    def mark_idle(self) -> None:
+        """Its user may be waiting for another, so its bytes no longer hold up the first waiter."""
+        self.is_idle = True
+        self._account.grant_requests()
+
     def reduce_bytes(self, byte_count: int) -> None:
         """Keep at most `byte_count`, and withdraw any request."""
         self._account.reduce_reservation(self, byte_count)
@@ -90,7 +96,7 @@ class MemoryAccount:
 
     def release_optional_bytes(self, byte_count: int) -> None:
         self._optional_bytes -= byte_count
-        self._grant_requests()
+        self.grant_requests()
 
     def add_request(self, reservation: Reservation, byte_count: int) -> None:
         reservation.requested_bytes = byte_count
@@ -98,7 +104,7 @@ class MemoryAccount:
             return self._set_bytes(reservation, byte_count)
         reservation.grant = asyncio.get_running_loop().create_future()
         self._waiters.add(reservation)
-        return self._grant_requests()
+        return self.grant_requests()
 
     def reduce_reservation(self, reservation: Reservation, byte_count: int) -> None:
         if reservation.byte_count - byte_count >= _MINIMUM_TRIMMED_BYTES:
@@ -106,7 +112,7 @@ class MemoryAccount:
         self._waiters.discard(reservation)
         reservation.grant = None
         self._set_bytes(reservation, min(reservation.byte_count, byte_count))
-        self._grant_requests()
+        self.grant_requests()
 
     def _fits(self, reservation: Reservation) -> bool:
         byte_count = reservation.requested_bytes
@@ -124,7 +130,7 @@ class MemoryAccount:
         reservation.byte_count = byte_count
         (self._holders.add if byte_count else self._holders.discard)(reservation)
 
-    def _grant_requests(self) -> None:
+    def grant_requests(self) -> None:
         """Each kind and size has one queue, in which no request passes an earlier one.
 
         Large holders come first, so that few of them wait with their memory.
@@ -151,7 +157,9 @@ class MemoryAccount:
     def _list_blockers(self, kind: MemoryKind, is_large: bool) -> list[Reservation]:
         """Return the holders that will release bytes without a further grant."""
         return [
-            x for x in self._holders - self._waiters if (x.kind, x.is_large) == (kind, is_large)
+            x
+            for x in self._holders - self._waiters
+            if (x.kind, x.is_large) == (kind, is_large) and not x.is_idle
         ]
 
 

@@ -157,7 +157,8 @@ class Execution:
         """Let other jobs run while this one waits for something other than an exchange."""
         self._driver.handle_event(JobPaused(self._job.job_id, is_paused=True))
         try:
-            yield
+            with self._memory.allow_idling():
+                yield
         finally:
             self._driver.handle_event(JobPaused(self._job.job_id, is_paused=False))
 

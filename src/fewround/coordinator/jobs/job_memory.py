@@ -30,6 +30,7 @@ _MAXIMUM_CHARGED_SUM_BYTES = 2**29  # longer replies have few copies, and no rel
 _MAXIMUM_CHARGED_LABEL_COUNT = 400_000  # further ones are no levels of a fit
 _DELAYED_SHARE = 0.25  # of its peak, which a job holds between two steps
 _DELAY_POLL_SECONDS = 0.5
+_IDLE_SECONDS = 30.0  # far longer than a commit usually takes
 # Each holds the interpreter lock for seconds, which slows small jobs and the threads of the store.
 _MAXIMUM_LARGE_STEP_COUNT = 2
 
@@ -94,6 +95,16 @@ class JobMemory:
             return await exchange
         finally:
             monitor.cancel()
+
+    @contextmanager
+    def allow_idling(self) -> Iterator[None]:
+        """The job waits for its acceptance or its output, which may need another job to end."""
+        timer = asyncio.get_running_loop().call_later(_IDLE_SECONDS, self.reservation.mark_idle)
+        try:
+            yield
+        finally:
+            timer.cancel()
+            self.reservation.is_idle = False
 
     def release_bytes(self) -> None:
         self.reservation.raise_priority = None  # a reference cycle would keep the job's memory
