@@ -122,6 +122,7 @@ Expected failures that now pass:
 - `programs/attachments/test_claim_roles.py`, `test_combined_models.py` and `results/export/test_workbook.py`: three severities of a product are now `I(x / 1)` instead of `x`, which may be a total. The former
   response of the first is now among those that must be refused.
 - `results/export/test_workbook.py`: in `test_rounded_query_has_no_price_outside_the_domain_of_a_term`, the value 99 beyond the curve of `log(x)` must now have no price.
+- `cli/test_export.py`: `test_query_is_printed` multiplies its frequency by a severity, and no longer by itself, since a count may be a total.
 - The former xfail tests of a stored total, a cycle's gaps, a curve's ends, an overflow and a manifest list have more cases, which include their former ones.
 
 ## Wide factors

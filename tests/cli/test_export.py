@@ -18,8 +18,9 @@ def fit(tmp_path, monkeypatch):
 
 
 def test_query_is_printed(fit, capsys):
-    assert main(["export", "fit.json", "fit.json", "--format", "sql", "--table", "quotes"]) == 0
-    assert capsys.readouterr().out == fit.render_sql(fit, table="quotes")
+    (severity := fewround.fit(create_table(), "I(x / 1) ~ area", family="gamma")).save("cost.json")
+    assert main(["export", "fit.json", "cost.json", "--format", "sql", "--table", "quotes"]) == 0
+    assert capsys.readouterr().out == fit.render_sql(severity, table="quotes")
 
 
 def test_base_is_named_by_its_input_or_by_its_column(fit, tmp_path, capsys):
