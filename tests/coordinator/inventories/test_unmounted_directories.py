@@ -36,17 +36,18 @@ def test_block_is_lost_unless_its_directory_may_be_a_mount_point(
     os.utime(data.directory / name, (modified_at, modified_at))
     registry.add_worker("worker")
     scan = InventoryScan(DATASET, "job", registry, locations, itertools.count())
+    answered_ids = {}
     check = RemovalCheck(
         Snapshot(DATASET, "1", OrderedBlocks(pack_blocks({block.id: block}))),
         100.0,
-        scan,
+        answered_ids,
         registry,
         locations,
     )
-    check.record_unreachable_rows([(block.id, 0, 1)], LatestCommit(["worker"], {}))
+    check.record_unreachable_rows([(block.id, 0, 1)], LatestCommit(["worker"], {}), scan)
     reply = ScanReply(9, DATASET, "job", "v", data.scanner.scan_dataset(DATASET))
     locations.record_scan("worker", reply)
-    check.record_scan("worker", reply)
+    answered_ids["worker"] = reply.scan_id
     for is_lost in expected:
         assert bool(check.find_lost_blocks()) == is_lost
         registry.advance_clock(2 * BRIEF_SILENCE_SECONDS)
