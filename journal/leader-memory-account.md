@@ -19,6 +19,7 @@ are, so it grows before each step, by an estimate from the next request or from 
 | A holder gets the priority of its waiter | A stream of jobs between the two priorities would starve both |
 | A waiter that lacks a delayed job's rows is delayed with it | Their timeouts would add up |
 | A delayed job keeps a quarter | An outage of one dataset would stop the large jobs of all others. The quarter is an estimate of what a program keeps between steps |
+| A job that has waited 30 s for its acceptance or its output holds up no other | An early job's run can wait for the quota of jobs that wait for its memory |
 | Replies are held only if they fit, and otherwise added on arrival | An exchange then never waits for memory. Only the last bits of its sums can change |
 | At most two large steps run at once | They hold the interpreter lock. The urgent fit of the tester's script took 7.5 and 7.9 s beside seven bindings, and 2.7 s beside two |
 
@@ -30,6 +31,36 @@ The factors come from single fits: 1,999 parameters take about 0.9 GiB, and a ta
 | A waiter discards its program, and starts again when it is granted | Not built. It needs no rule for growth, but must rewind the log of saved replies, and binds twice |
 | Hold only 32 MiB of replies in every exchange | Not built. It would end the fixed order of additions for an idle cluster too |
 | Store each result's size | Not built. The leader remembers the sizes of its own results, and reads an earlier one once, so no record changes |
+
+## Measurements
+
+The tester's scripts stop a leader at 4 GiB, which 0.6.0 reached in six of them. These are single runs on a busy machine.
+
+| Load | 0.6.0 | Now |
+|---|---|---|
+| Eight fits of 1,999 parameters | Over 4 GiB | 948 MiB; 1,528 before freed pages were returned after each step |
+| `describe` by eight identifiers | Over 4 GiB | 411 MiB |
+| Twelve refused fits | Over 4 GiB | 390 MiB |
+| 36 tables of 95,000 levels | Over 4 GiB | Refused at 181 MiB |
+| 60 wide components; 120 wide fits in an export | Over 4 GiB | Refused at 423 and 431 MiB |
+| 120 queued wide fits | Over 3 GiB at 91 | 754 MiB |
+| An urgent fit behind 60 wide ones | Not accepted in 30 s | 2.7 and 3.6 s |
+| 800 replies of 32,001 random heavy cells, through `ReplySums` alone | 2,810 MiB; longest step 1.65 s, merge 8.7 s | 55 MiB; 0.03 s, 0.08 s |
+
+`benchmarks/leader_memory.py` has the load at the stated limits. **No run of it has ended, so its targets are not shown:** 3 GiB, no stall above 1 s, an urgent fit within 5 s, and no failed client.
+It needs about ten idle cores. These runs had four, or ten shared ones, at load averages of 30 to 80, and in one sample the host took 42% of the CPU time.
+
+| Run | Peak of the leader and four relays | Longest stall | Urgent fits | End |
+|---|---|---|---|---|
+| One coordinator, four large fits, 1,000 jobs | 2.60 GiB | 1.56 s | 3.8 to 8.1 s | [The leader hung](bugs/leader-memory/delays-saturated-a-new-leader.md) after its restart |
+| The same with eight, and matrices encoded by rows | Killed at 3 GiB | 1.48 s | 1.4 to 11.9 s | The relays kept 1.4 GiB, even between two fits |
+| Three coordinators, eight large fits, freed pages returned | 2.23 GiB | 1.99 s | 15 to 41 s | Stopped after the first large fit, with about 250 jobs. It showed [the wait at a lock](bugs/leader-memory/urgent-submissions-queued-at-a-lock.md) |
+| One coordinator, four large fits, all changes | 2.84 GiB | 3.5 s | 22 and 35 s | Stopped, with about 55 jobs. A fit on the idle cluster took 28 s instead of 1, and 47 workers lost their connections |
+
+- A relay's 292 MiB after an exchange were 134 in use and 127 freed, since its sums are below the allocator's threshold for a mapping. The 134 are 50 more than before the fit, probably in the buffers of its connections.
+- The first two runs stalled for over 1 s only around the save of a large result. Decoding it for its checksum holds the interpreter lock for about 0.5 s, and the loop was saturated.
+- With 1,000 jobs, sorting them in each tick takes 10 to 20% of the leader's loop. The emulated workers also ignore priorities when they reply, which slows the urgent fits.
+- Two crossed factors of 2,000 parameters took 1.22 GiB on eight workers, and one factor 1.31. The crossed case was not run on 800.
 
 ## What is not charged
 
