@@ -111,7 +111,8 @@ def test_replica_is_told_of_the_rows_of_an_absent_worker_and_of_their_return(sec
 
 
 def test_files_that_were_restated_during_an_absence_return_to_their_series():
-    ring = Ring()
+    """So few files would otherwise be divided evenly between their holders."""
+    ring = Ring(month_count=24)
     ring.remove_workers(["w0"], 60)
     ring.series[0][:3] = restated = [ring.create_block(0, month, 1) for month in range(3)]
     ring.scan_worker(1)
