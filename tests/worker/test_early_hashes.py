@@ -40,7 +40,7 @@ async def scan_for_commit(worker):
 async def start_worker(directory, monkeypatch, key_columns=()):
     """It owns cohort 0, and has a replica of cohort 1."""
     worker = SegmentWorker(directory, monkeypatch)
-    ranges, _ = worker.write_months([0], range(4)), worker.write_months([1], range(4))
+    ranges, _ = worker.write_months([0], range(12)), worker.write_months([1], range(12))
     assert await scan_for_commit(worker) == 0
     await hash_rows(worker, create_request(worker, key_columns), ranges)
     await worker.run_job(ranges)
@@ -58,7 +58,7 @@ async def test_restated_file_is_decoded_once_before_its_task(tmp_path, monkeypat
     decoded_count = await hash_rows(worker, create_request(worker, key_columns), restated + new)
     assert decoded_count == (0 if key_columns else ROW_COUNT)
     assert restated[0][0] in worker.reader.list_cached_blocks() or key_columns
-    assert await worker.run_job(ranges[:3] + restated) == 0
+    assert await worker.run_job(ranges[:3] + ranges[4:] + restated) == 0
 
 
 @run_in_event_loop
@@ -94,12 +94,12 @@ async def test_failed_early_task_leaves_the_file_to_the_commit(tmp_path, monkeyp
 
 
 @run_in_event_loop
-@pytest.mark.parametrize("is_restarted", [False, True])
-async def test_large_delivery_or_a_restart_gets_no_early_task(tmp_path, monkeypatch, is_restarted):
+@pytest.mark.parametrize("cause", ["restart", "row_count", "share"])
+async def test_large_delivery_or_a_restart_gets_no_early_task(tmp_path, monkeypatch, cause):
     worker, _ = await start_worker(tmp_path, monkeypatch)
-    if is_restarted:
+    if cause == "restart":
         await worker.restart_process()
-    else:
+    elif cause == "row_count":
         monkeypatch.setattr(early_hashes, "_MAXIMUM_CORE_ROW_COUNT", ROW_COUNT)
-    worker.write_months([0], [2, 3], claim_version=1)
+    worker.write_months([0], range(3 if cause == "share" else 2), claim_version=1)
     assert await scan_for_commit(worker) == 0

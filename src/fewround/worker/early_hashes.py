@@ -18,6 +18,7 @@ from fewround.worker.segments.groups import group_restated_ranges
 
 EARLY_RANK = (-(2**31) - 1, 0.0)  # above every job and commit
 _MAXIMUM_CORE_ROW_COUNT = 2**24  # so a commit that is refused has delayed jobs by about a second
+_MAXIMUM_OWN_SHARE = 1 / 5  # of the packed rows; a larger delivery's own task also packs its files
 
 
 class EarlyHashPlanner:
@@ -60,7 +61,8 @@ class EarlyHashPlanner:
         groups = group_restated_ranges(candidates, records, find_files, includes_held=True)
         ranges = tuple(rows for _, group in groups for rows in group)
         limit = _MAXIMUM_CORE_ROW_COUNT * self._segments.catalog.core_count
-        if not 0 < count_rows(ranges) <= limit:
+        own_row_count = count_rows({rows for record in records for rows in record.sources})
+        if not 0 < count_rows(ranges) <= min(limit, _MAXIMUM_OWN_SHARE * own_row_count):
             return None
         token = Token(0, secrets.token_hex(8), 0, "")
         return Task(token, 0, EARLY_RANK, dataset, ranges, Raw(encode_value(request)))
