@@ -42,6 +42,8 @@ Each cell has the step's figure, and then that of a real refit with only that ni
 A night with one delivery and an unchanged model has no further exchange, and neither has a backlog within its limits. Otherwise there is one exchange over all rows, one over the new rows,
 and one over each delivery's. Without a log link and an intercept, each delivery takes another over all rows. These were counted, and not timed at full size.
 
+`benchmarks/false_holds.py` gave the same counts as [before](holds-of-datasets.md#false-holds): no false hold in 222 runs without a fault, none in 169 with reverts, and 21 in 174 with corrections.
+
 ## What remains
 
 There is no figure for a model with `alpha`, with constraints or fused levels, or with wide factors that are not frozen: the step would need their solvers. Nor is there one after an update of the
