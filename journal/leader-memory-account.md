@@ -47,7 +47,7 @@ The tester's scripts stop a leader at 4 GiB, which 0.6.0 reached in six of them.
 | An urgent fit behind 60 wide ones | Not accepted in 30 s | 2.7 and 3.6 s |
 | 800 replies of 32,001 random heavy cells, through `ReplySums` alone | 2,810 MiB; longest step 1.65 s, merge 8.7 s | 55 MiB; 0.03 s, 0.08 s |
 
-`benchmarks/leader_memory.py` has the load at the stated limits. **No run of it has ended, so its targets are not shown:** 3 GiB, no stall above 1 s, an urgent fit within 5 s, and no failed client.
+`benchmarks/leader_memory.py` has the load at the stated limits. **No run at full size has ended, so its targets are not shown:** 3 GiB, no stall above 1 s, an urgent fit within 5 s, and no failed client.
 It needs about ten idle cores. These runs had four, or ten shared ones, at load averages of 30 to 80, and in one sample the host took 42% of the CPU time.
 
 | Run | Peak of the leader and four relays | Longest stall | Urgent fits | End |
@@ -56,6 +56,7 @@ It needs about ten idle cores. These runs had four, or ten shared ones, at load 
 | The same with eight, and matrices encoded by rows | Killed at 3 GiB | 1.48 s | 1.4 to 11.9 s | The relays kept 1.4 GiB, even between two fits |
 | Three coordinators, eight large fits, freed pages returned | 2.23 GiB | 1.99 s | 15 to 41 s | Stopped after the first large fit, with about 250 jobs. It showed [the wait at a lock](bugs/leader-memory/urgent-submissions-queued-at-a-lock.md) |
 | One coordinator, four large fits, all changes | 2.84 GiB | 3.5 s | 22 and 35 s | Stopped, with about 55 jobs. A fit on the idle cluster took 28 s instead of 1, and 47 workers lost their connections |
+| One coordinator, no large fit, 120 jobs, 10 clients, all changes | 0.92 GiB | 1.61 s | 18 to 27 s | It served after its restart, and no client failed. A fit on the idle cluster took 5.5 s. The restart with 912 jobs was not repeated |
 
 - A relay's 292 MiB after an exchange were 134 in use and 127 freed, since its sums are below the allocator's threshold for a mapping. The 134 are 50 more than before the fit, probably in the buffers of its connections.
 - The first two runs stalled for over 1 s only around the save of a large result. Decoding it for its checksum holds the interpreter lock for about 0.5 s, and the loop was saturated.
