@@ -41,6 +41,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Stored sums by segment, and the cost of a small file](segments.md) | Current |
 | [Full passes in idle time](idle-sums.md) | Current |
 | [Nights of 50 models](many-models.md) | Current |
+| [A refit's exchanges, and the cost of a night of 50 models](refit-exchanges.md) | Current |
 | [Results that cost only their delivery](compact-manifests.md) | Current |
 | [The latency of a night](night-latency.md) | Current, except that [The hash index as runs on disk](hash-index.md) replaces the index of samples |
 

@@ -214,7 +214,7 @@ def _get_intercept_index(design: Design) -> int:
 
 
 def _has_equal_rows(first: Design, second: Design) -> bool:
-    """Return whether the designs differ at most in their variables' ranges, which no sum reads."""
+    """Return whether they differ at most in their variables' ranges, on which no sum depends."""
 
     def omit_ranges(design: Design) -> Design:
         variables = (replace(item, minimum=0.0, maximum=0.0) for item in design.variables)
