@@ -18,7 +18,7 @@ A sampling profile of one worker with 400 million policy-months showed where a n
 | The delivery's totals; of which the check of units | 150; 15 | 120; under 20 |
 | Scan | 140 | 230 |
 
-The machine was shared, with a load of 30 to 60 on 32 cores, and equal code varied by 30% or more between runs. That explains the last three rows, whose code these changes did not touch.
+The machine was shared, with a load of 30 to 60 on 32 cores, and equal code varied by 30% or more between runs. That explains most of the last three rows. The round also reads a shared table of claims in several batches.
 So the comparisons below ran the old and the new code at the same time on different cores, and give CPU time. The check of every file's units, which nobody had timed, costs under 1% of a night.
 
 ## What changed
@@ -49,6 +49,9 @@ My first version kept the rule that an overloaded owner gives up a file, and mis
 A restart forgets the request, so a task that ends the process is not repeated, and the first night after a restart has no early task. Its first version deadlocked: it waited for the commit's task
 before it entered a keyed dataset's late claims, and that task waited for it. The test of a task that arrives at once found this.
 
+It also ran for a delivery that restated 80% of a small book. That delivery's own task would have packed the files that match no segment, but it found their samples saved. So they were decoded and packed
+again, for 4 to 10 idle core-seconds instead of 0.3, with a peak of 2.2 GiB instead of 1.4. An early task now has at most a fifth of the worker's packed rows.
+
 **Erasure.** The former buffer still has the replaced file's claims. The record lists that file, so its removal schedules the copy like any other erasure. If the copy fails, the segment is removed.
 
 ## Result
@@ -64,6 +67,15 @@ Three pairs of runs, of two nights each, with 400 million rows on one core. The 
 | Peak memory, GiB | 2.53, 2.53, 2.54 | 2.52, 2.51, 2.47 |
 
 These include that release's other changes, such as a faster total of the delivery's means.
+
+Another book had 20 million rows in uneven files from DuckDB, and a worker with two cores. `dense_workers.py --against` alternated three times, and checked all 24 fits. These are medians.
+
+| Core-seconds, and with idle work | 0.6.0 | Now |
+|---|---|---|
+| The first commit | 8.7 | 7.3 |
+| The first night | 1.18; 2.2 | 1.09; 2.2 |
+| The second night | 1.45; 2.2 | 1.16; 1.9 |
+| 80% of the files restated, from one unchecked pair after the limit of the early task | 9.8; 10.1 | 7.9; 8.4 |
 
 ## What I did not build
 
