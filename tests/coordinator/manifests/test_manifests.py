@@ -7,6 +7,7 @@ from itertools import pairwise
 
 import msgspec
 import pytest
+import zstandard
 
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.errors import JobFailedError
@@ -172,3 +173,12 @@ def test_rows_that_replace_others_are_never_saved():
     parts = [("first", Part([("a" * 32, 0, 5)])), ("second", Part([("a" * 32, 1, 6)]))]
     with pytest.raises(JobFailedError, match="did not cover snapshot 1"):
         store_result([create_round_record(snapshot, parts)], snapshot, LogHead())
+
+
+@pytest.mark.parametrize("paths", [[], ["b", "a"]])
+def test_snapshot_without_rows_is_listed_before_its_job_is_refused(paths):
+    snapshot = Snapshot("claims", "1", tuple(Block("a" * 32, path, 0) for path in paths))
+    listed = BlockLists().load_blocks(snapshot)
+    chunks = msgspec.json.decode(listed.content, type=BlockList).chunks
+    blocks = [block for chunk in chunks for block in json.loads(zstandard.decompress(chunk))]
+    assert [(x["id"], x["path"]) for x in blocks] == [("a" * 32, path) for path in sorted(paths)]

@@ -26,8 +26,7 @@ from fewround.block_ids import (
 from fewround.coordinator.core.block_index import unpack_records
 from fewround.coordinator.core.parts import Part
 from fewround.protocol.datasets import Block, RowRange, Snapshot
-from fewround.protocol.manifest_parts import Slot as Slot
-from fewround.protocol.manifest_parts import assign_slots as assign_slots
+from fewround.protocol.manifest_parts import Slot, assign_slots
 from fewround.protocol.packing import find_keys, hash_range
 
 _NUMBER_TYPE = np.dtype("<u4")

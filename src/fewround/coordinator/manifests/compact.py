@@ -12,10 +12,8 @@ from fewround.coordinator.core.parts import Part
 from fewround.coordinator.errors import JobFailedError
 from fewround.coordinator.manifests.assignments import (
     LogHead,
-    Slot,
     append_checkpoint,
     append_difference,
-    assign_slots,
 )
 from fewround.coordinator.manifests.documents import (
     ExchangeRecord,
@@ -24,6 +22,7 @@ from fewround.coordinator.manifests.documents import (
 )
 from fewround.protocol.block_table import hash_row_prefix, sort_blocks
 from fewround.protocol.datasets import Snapshot
+from fewround.protocol.manifest_parts import Slot, assign_slots
 from fewround.protocol.results import Coverage, ManifestBlock, Result, encode_json
 from fewround.results.checksums import add_checksum, encode_result
 

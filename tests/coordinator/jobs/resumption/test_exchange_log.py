@@ -16,11 +16,11 @@ from fewround.coordinator.jobs.attempts import JobAttempts
 from fewround.coordinator.jobs.resumption import entries, exchange_log
 from fewround.coordinator.jobs.resumption.exchange_log import ExchangeLog, LogBudget
 from fewround.coordinator.jobs.resumption.parts import PartsEncoder, restore_parts
-from fewround.coordinator.manifests.assignments import assign_slots
 from fewround.coordinator.manifests.documents import ExchangeRecord
 from fewround.protocol.aggregate import Aggregate, compact_aggregate
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.exchange import ROUND_NAME, Exchange, Request
+from fewround.protocol.manifest_parts import assign_slots
 from fewround.protocol.messages import Token
 from fewround.store.backup import read_backup, write_backup
 from fewround.store.etcd import EtcdStore

@@ -30,12 +30,13 @@ from fewround.coordinator.jobs.resumption.entries import (
     split_batch,
 )
 from fewround.coordinator.jobs.resumption.parts import PartsEncoder, restore_parts
-from fewround.coordinator.manifests.assignments import Entry, assign_slots
+from fewround.coordinator.manifests.assignments import Entry
 from fewround.coordinator.manifests.documents import ExchangeRecord, list_covering_records
 from fewround.protocol.aggregate import Aggregate, merge_aggregates
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange
+from fewround.protocol.manifest_parts import assign_slots
 from fewround.store.interface import StoreError, StoreFormatError
 from fewround.store.repository import Repository
 

@@ -10,14 +10,13 @@ from fewround.coordinator.manifests.assignments import (
     Assignment,
     Entry,
     LogHead,
-    Slot,
     append_checkpoint,
     append_difference,
-    assign_slots,
     find_checkpoint,
     list_checkpoint_ids,
 )
 from fewround.protocol.datasets import RowRange, Snapshot
+from fewround.protocol.manifest_parts import Slot, assign_slots
 
 
 class PartsEncoder:
