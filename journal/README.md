@@ -42,7 +42,8 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Full passes in idle time](idle-sums.md) | Current |
 | [Nights of 50 models](many-models.md) | Current |
 | [A refit's exchanges, and the cost of a night of 50 models](refit-exchanges.md) | Current |
-| [Results that cost only their delivery](compact-manifests.md) | Current |
+| [Results that cost only their delivery](compact-manifests.md) | Current, except that [Full manifests that the client builds](split-manifests.md) replaces their rendering |
+| [Full manifests that the client builds](split-manifests.md) | Current |
 | [The latency of a night](night-latency.md) | Current, except that [The hash index as runs on disk](hash-index.md) replaces the index of samples |
 
 ## Columns and formulas
@@ -126,6 +127,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [One account for a worker's memory](worker-memory.md) | Current |
 | [What a night costs a worker](night-cost.md) | Current, except for what the next entry changes |
 | [The worker's part of a night](night-decoding.md) | Current |
+| [The leader's time before a night's first task and after its last reply](night-coordination.md) | Current |
 | [Fewer caches, and one store](derived-store.md) | Current |
 | [Row layouts](row-layouts.md) | Superseded by [Packed segments](packed-segments.md) |
 | [One decode for each fit, and one for concurrent fits](one-decode.md) | Current, except that [Binding and the pilot from segments](segment-pilot.md) replaces the stored samples and statistics |
