@@ -39,6 +39,32 @@ meanwhile, but writes only once that worker has been quiet for a second. If it a
 **The announcement** uses the scan with which the leader already counts replicas after a change of workers, so it waits for a leader without open jobs. On a busy cluster, the jobs load the same segments.
 A worker sums its borrowed rows for each registered model, also at the next basis, until a job no longer gives them to it.
 
+## Result
+
+Three runs of commit 8dd24cc9 alternated with 0.6.0, at load averages of 36 to 73 on 32 cores. A night had 8 files. Every result passed `verify` and had the expected rows,
+and the last of each run was recomputed. That commit also has other work on the night. The figures are seconds, as median (worst), and the ratio to the night without a fault.
+
+| Night | 0.6.0 | Ratio | Now | Ratio |
+|---|---|---|---|---|
+| Without a fault, 9 nights | 1.86 (2.39) | | 1.46 (2.55) | |
+| Killed 8 s earlier | 2.99 (3.01) | 1.61 | 1.32 (1.61) | 0.91 |
+| The second night without it | 2.27 (2.47) | 1.22 | 1.29 (1.43) | 0.89 |
+| After its return, 9 nights | 2.30 (3.27) | 1.23 | 1.35 (2.71) | 0.93 |
+| Paused just before | 5.62 (6.35) | 3.02 | 1.89 (2.20) | 1.30 |
+| Paused during it | 4.26 (4.61) | 2.29 | 2.54 (3.44) | **1.74** |
+
+Ratios below 1 are noise. **A pause during the night misses the required 1.5:** it adds 1.1 s. These workers have half or less of a real night's files, so the ratio at full size may be lower.
+In one quieter run with a night of 0.63 s, a kill just before it added 0.52 s, a kill during it 0.04, and a pause just before or during it 0.6. Those are ratios of up to 2.
+
+All workers' idle work after a night without a fault was 6.4 core-seconds on average, against 5.9 in 0.6.0. The work during the night was not measured here, and neither was each change's share of that difference.
+
+With emulated workers, whose replicas cost nothing, and three coordinators, nights took these seconds. They preceded the change to the probes, and only row counts were checked.
+
+| Workers | No fault | Paused just before | Paused during it | Paused earlier | Killed during it | Killed earlier |
+|---|---|---|---|---|---|---|
+| 100 | 0.58, 0.63, 0.59 | 1.20, 1.71, 2.69 | 1.04, 1.55, 1.96 | 0.63 | 0.87 | 0.65, 0.64 |
+| 800 | 2.11, 1.00, 1.88 | 2.75, 3.08, 4.97 | 1.67, 1.83, 2.61 | 1.86 | 1.79 | 1.76, 1.56 |
+
 ## Options that were not built
 
 | Option | Why not |
