@@ -79,3 +79,15 @@ With emulated workers, whose replicas cost nothing, and three coordinators, nigh
 - A fault during the night finds the replicas cold. The worst peer then needs two passes, and a decode for each of that worker's files of the night.
 - A disk cache that cannot hold the replicas' segments leaves some series unpacked, and each takes about 3 s in a takeover without an announcement. At 400 million policy-months, the own and the replicas' segments take 3 GB, and each night adds 0.15.
 - The ordinary tail, from slower machines and stolen time, has the same hedges as before. Only their segments are smaller.
+
+## Why no hedge shortened the tail on 100 machines
+
+In two nights of commit 53fb7067 without a fault, 90% of the round's tasks had ended after 2.6 to 2.8 s, and the last after 4.05 and 4.15. The same worker was last in both.
+Its hashes ended at 3.1 and 3.3 s, against a median of 1.7 to 1.8.
+
+In the first night, a round's task, probably that worker's, was hedged at 2.9 s on ten peers. Those with one series answered after 0.2 to 0.65 s, and those with two or three after 0.6 to 0.9. The tenth had not answered after 1.27 s, when the
+worker did. The second night had a hedge of eleven tasks at 2.4 s, which lost in the same way after 1.17 s, as the second to last worker answered. Hedges count only together, so the slowest peer decides.
+All other hedges were withdrawn within 0.25 s. No hash task was hedged for being slow, since that begins only at twice the usual time plus 0.5 s.
+
+So a cold takeover costs over 1.2 s at full size, and cannot remove a tail of that length. The options are fewer of a night's files for a worker that was slow in the previous night,
+and at most two of a worker's series on one peer. Neither was built.
