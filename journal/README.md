@@ -161,6 +161,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Equal jobs, the rank of a run, and results without a quorum](equal-jobs.md) | Current |
 | [Relay processes](relays.md) | Current, except that [Wide replies](wide-replies.md) replaces the paused uploads, and lets relays add sums |
 | [Wide replies](wide-replies.md) | Current |
+| [The leader's cost for each message, scan and job](leader-messages.md) | Current |
 | [A standby that is ready to lead, and a lease that long work cannot lose](standby.md) | Current |
 | [The coordinator's time with 1,000 workers and 40,000 files](coordinator-speed.md) | Current |
 | [One account for the leader's memory](leader-memory-account.md) | Current |

@@ -166,3 +166,8 @@ Expected failures that now pass:
 
 - `kernels/test_index_runs.py` lost the test of the cache of rare rows by an array's identity, since that cache is gone. `blocks/decoding/test_rare_columns.py` tests the rows that the decoder now returns.
 - `blocks/decoding/test_decoding.py` also compiles the new hash loop before it requires that nothing is compiled. No expectation changed.
+
+## The leader's messages
+
+- `coordinator/inventories/test_unmounted_directories.py` passes the answered scans to `RemovalCheck`, which no longer records them itself. No expectation changed.
+- `history/small_limits` also lets relays pass all sums through shared memory.
