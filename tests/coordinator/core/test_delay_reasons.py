@@ -1,9 +1,12 @@
-"""The cost of describing unreachable rows does not grow with the workers that arrive."""
+"""The reason of a delay is current, and its cost does not grow with the workers that arrive."""
 
 from unittest.mock import Mock
 
+import pytest
+
 from fewround.coordinator.core import events, job
-from fewround.protocol.datasets import Block, Snapshot
+from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
+from fewround.protocol.datasets import Block, FileProblem, Inventory, Snapshot
 from tests.support.core_scenarios import ROW_COUNT, Scenario, create_inventory
 
 BLOCK_IDS = [f"block-{index:03}" for index in range(100)]
@@ -42,3 +45,42 @@ def test_refusal_names_the_files_although_holders_are_still_arriving():
     connect_workers(scenario, BLOCK_IDS[40:80])
     (refusal,) = scenario.outputs
     assert f"{BLOCK_IDS[-1]}.pq" in refusal.reason.terms
+
+
+def scan_during_a_write(job_count):
+    """Return a scenario in which `job_count` jobs wait for a file that `writer` cannot read."""
+    scenario = Scenario(other="abc", writer="")
+    scenario.inventories["writer"] = Inventory(problems=(FileProblem("d.pq", "It is truncated."),))
+    for index in range(job_count):
+        scenario.start_exchange(job_id=f"earlier-{index}")
+    scenario.advance_time(0.2)
+    assert scenario.core.jobs["earlier-0"].delay_reason.code == "unreadable_block"
+    return scenario
+
+
+@pytest.mark.parametrize("job_count", [1, MAXIMUM_RUNNING_JOB_COUNT], ids=["started", "queued"])
+@pytest.mark.parametrize("fault", ["paused", "disconnected"])
+def test_problem_in_the_last_scan_of_an_absent_worker_is_no_damaged_file(fault, job_count):
+    scenario = scan_during_a_write(job_count)
+    scenario.paused.add("writer")
+    if fault == "disconnected":
+        scenario.handle_event(events.WorkerDisconnected("writer"))
+    scenario.open_job(delay_timeout=3)
+    if job_count == 1:
+        scenario.start_exchange()
+    scenario.advance_time(4)
+    (refusal,) = (x for x in scenario.outputs if isinstance(x, events.RefuseJob))
+    assert (refusal.job_id, refusal.reason.code) == ("job", "unreachable_blocks")
+    assert "truncated" not in refusal.reason.message
+
+
+def test_damaged_file_is_reported_again_when_its_worker_returns():
+    scenario = scan_during_a_write(1)
+    scenario.paused.add("writer")
+    scenario.handle_event(events.WorkerDisconnected("writer"))
+    scenario.advance_time(0.2)
+    assert scenario.core.jobs["earlier-0"].delay_reason.code == "unreachable_blocks"
+    scenario.paused.clear()
+    scenario.handle_event(events.WorkerConnected("writer"))
+    scenario.advance_time(0.2)
+    assert scenario.core.jobs["earlier-0"].delay_reason.code == "unreadable_block"

@@ -83,6 +83,7 @@ class JobRun:
         self._is_delay_over = False
         self._has_shared_delay = False
         self._described_ranges: object = None
+        self._problem_workers: Set[str] = frozenset()  # of the last description
         self._latest_ranges: Sequence[RowRange] = ()
         self._ranges_changed_at = 0.0
         self._scanned_workers: list[str] | None = None  # once the job's scan has ended
@@ -316,8 +317,19 @@ class JobRun:
             self._ranges_changed_at = self._registry.now  # equal ranges may come in a new list
         return is_reserved
 
+    def _list_problem_workers(self) -> set[str]:
+        """Return the responsive workers that have reported a file's problem during this job.
+
+        The last scan of any other may have met a file that was being written, and is now whole.
+        """
+        inventories = self._locations.inventories
+        names = (name for name in self.scan.answered if inventories[name].problems)
+        return {name for name in names if self._registry.get_liveness(name) is Liveness.READY}
+
     def _update_delay_reason(self, is_last_tick: bool) -> None:
         if self.exchange and self.exchange.unreachable and not self._is_waiting_for_scans():
+            if (problem_workers := self._list_problem_workers()) != self._problem_workers:
+                self._problem_workers, self._described_ranges = problem_workers, None
             explain_rows = self.job.explain_rows
             if explained := explain_rows and explain_rows(self.exchange.unreachable):
                 self.delay_reason, self._described_ranges = explained.reason, None
@@ -331,6 +343,7 @@ class JobRun:
                     self.job.snapshot,
                     self.exchange.unreachable,
                     self._locations,
+                    problem_workers,
                     self.exchange.failure_messages,
                     self.exchange.excluded_workers,
                 )

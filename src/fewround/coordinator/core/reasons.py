@@ -33,16 +33,18 @@ def describe_unreachable_rows(
     snapshot: Snapshot,
     ranges: Sequence[RowRange],
     locations: BlockLocations,
+    problem_workers: Set[str],
     failure_messages: Mapping[str, str],
     excluded_workers: Set[str] = frozenset(),
 ) -> Reason:
+    """Only the inventories of `problem_workers` are recent enough to show a damaged file."""
     paths = list_block_paths(snapshot, {block_id for block_id, _, _ in ranges})
     holders = sorted({name for _, names in locations.find_holders(ranges) for name in names})
     path_set = set(paths)
     problems = [
         f"{problem.path} on {worker} ({problem.message})"
-        for worker, inventory in sorted(locations.inventories.items())
-        for problem in inventory.problems
+        for worker in sorted(problem_workers)
+        for problem in locations.inventories[worker].problems
         if problem.path in path_set
     ]
     failures = [
