@@ -166,6 +166,7 @@ Expected failures that now pass:
 
 - `kernels/test_index_runs.py` lost the test of the cache of rare rows by an array's identity, since that cache is gone. `blocks/decoding/test_rare_columns.py` tests the rows that the decoder now returns.
 - `blocks/decoding/test_decoding.py` also compiles the new hash loop before it requires that nothing is compiled. No expectation changed.
+- `test_hashing_of_one_file_may_outlast_the_timeout` first compiles the footer parsers, as a worker does. It failed once on a loaded machine with a cold cache, probably in the compiler. Its limits are unchanged.
 
 ## The leader's messages
 

@@ -30,7 +30,7 @@ So the comparisons below ran the old and the new code at the same time on differ
 | A tile of fractions needs no conversion to integers, which AVX2 lacks | Four columns of a file: 8.8 to 6.7 ms with AVX2 |
 | A segment with late claims gets a buffer with only those, and refers to slices of its former buffer. Idle work makes the copy | 420 to 50 or 80 ms before the reply. The copy still takes 470 to 840 ms of idle time |
 | The round sums a segment's claims in one pass without a Hessian, instead of twice with it | Not measured alone. The two passes took 70 to 170 ms |
-| A worker hashes the new files of its own series as soon as it has answered a commit's scan | None on one worker. On 100 machines a typical worker was idle for 0.5 s there, which is about the time of its four restated files. Not measured there when this was written |
+| A worker hashes the new files of its own series as soon as it has answered a commit's scan | None on one worker. On 100 machines a typical worker was idle for 0.5 s there, which is about the time of its four restated files. There, it used a median of 0.46 and 0.52 core-seconds before the task arrived |
 | A restated file goes to the owner of its month, and new files are balanced around those by cost and speed | See below |
 
 **The plan.** I ran the planner on the nights of the 100 machines, with equal speeds and then with speeds that vary by 20%. A file costs 1, or 0.8 if it is restated, divided by its worker's speed. The mean is 7.3.
@@ -76,6 +76,15 @@ Another book had 20 million rows in uneven files from DuckDB, and a worker with 
 | The first night | 1.18; 2.2 | 1.09; 2.2 |
 | The second night | 1.45; 2.2 | 1.16; 1.9 |
 | 80% of the files restated, from one unchecked pair after the limit of the early task | 9.8; 10.1 | 7.9; 8.4 |
+
+## On 100 machines
+
+Two nights of commit 53fb7067 took 4.7 and 4.8 s. A median worker needed 0.2 core-seconds for its scan, 1.1 to 1.3 for its eight files, of which 0.5 preceded the task, and 0.4 for the round. So a file costs twice as much there as here.
+
+The last worker was the same in both nights, and had nine files. Its host was slow, and stole 0.5 to 0.7 s. Its speed from the fits did not show that, but its scan did: it ended at 0.6 and 0.7 s, against a median of 0.3.
+So a worker now reports its scan's duration, and a night's plan lowers the speed of each worker that has needed more than the median time for a new row.
+
+I replayed both nights through the planner, with each worker's traced time for a file. The last reply moved from 4.15 to 3.8 s, and from 3.7 to 3.3. That is an estimate. The slow worker keeps its restated files, which bound the gain.
 
 ## What I did not build
 

@@ -5,6 +5,7 @@ import threading
 from unittest.mock import Mock
 
 from fewround.blocks import checksums
+from fewround.blocks.decoding.compilation import compile_metadata_parsers
 from fewround.blocks.scanning import directories
 from fewround.protocol.messages import Scan
 from fewround.worker import inventories
@@ -41,6 +42,7 @@ async def test_stalled_scan_is_reported_until_it_returns(tmp_path, monkeypatch):
 @run_in_event_loop
 async def test_hashing_of_one_file_may_outlast_the_timeout(tmp_path, monkeypatch):
     """Each read takes two checks, and the file takes more reads than a stall takes checks."""
+    compile_metadata_parsers()  # as a worker does; the scan would otherwise stall in the compiler
     data = DataDirectory(tmp_path)
     data.write_file("a", {"x": range(2**19)}, compression="none", use_dictionary=False)
     checks, read_extents = threading.Semaphore(0), checksums._read_fully

@@ -231,6 +231,7 @@ class ScanReply(_Message, frozen=True):
     inventory: Inventory | None  # None if `version` is the scan's `known_version`
     delta: InventoryDelta | None = None  # on the wire: `inventory` has only the added files
     stated_version: TableFiles | None = None  # for `Scan.table_version`
+    seconds: Annotated[float, Meta(ge=0)] = 0.0  # of the scan that found `version`
 
 
 class Contribution(_Message, frozen=True):

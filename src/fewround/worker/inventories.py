@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import secrets
+import time
 from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import partial
@@ -31,6 +32,7 @@ class _ScanState:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)  # keeps the order of the replies
     inventory: Inventory | None = None
     version: str = ""
+    seconds: float = 0.0  # see `ScanReply`
     sequence: int = -1  # the value of `_sequence` when the scan of `inventory` began
     scan: asyncio.Task[None] | None = None  # shared by requests, so a stall blocks one thread
     step_count: int = 0  # `Scanner.get_step_count` at the last check
@@ -62,7 +64,8 @@ class InventoryService:
                 await asyncio.wait([state.scan], timeout=PROGRESS_CHECK_SECONDS)
                 self._count_idle_checks(scan.dataset, state)
         changed = None if state.version == scan.known_version else state.inventory
-        reply = ScanReply(scan.scan_id, scan.dataset, scan.job_id, state.version, changed)
+        fields = scan.scan_id, scan.dataset, scan.job_id, state.version, changed
+        reply = ScanReply(*fields, seconds=state.seconds)
         if scan.table_version is None:
             return reply
         return replace(reply, stated_version=await self._list_version_files(scan, state))
@@ -100,6 +103,7 @@ class InventoryService:
         state.inventory, state.version = Inventory(stall_reason=_STALL_REASON), secrets.token_hex(8)
 
     async def _refresh_state(self, dataset: str, state: _ScanState, sequence: int) -> None:
+        start_time = time.monotonic()
         try:
             inventory = await asyncio.to_thread(self._scanner.scan_dataset, dataset)
         except Exception as error:  # without a reply, the worker would count as silent
@@ -109,3 +113,4 @@ class InventoryService:
         state.sequence = sequence
         if inventory is not state.inventory:
             state.inventory, state.version = inventory, secrets.token_hex(8)
+            state.seconds = time.monotonic() - start_time

@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from fewround.coordinator.core.planner import AssignmentPlanner
 from fewround.protocol.datasets import Block, FileEntry, Snapshot
 from tests.support.planners import ROW_COUNT, WORKERS, Cluster, create_file, run_steps
@@ -78,7 +80,7 @@ def test_series_is_cut_if_the_balance_needs_it():
     assert commit_months(Cluster(), range(1, 13), 1, peer_count=3)[1] == [set(WORKERS[:3])]
 
 
-def commit_paths(cluster, version, paths):
+def commit_paths(cluster, version, paths, scan_seconds=(0.0, 0.0)):
     """Deliver `paths` to two workers, and return the worker that hashes each."""
     blocks = [Block(f"{version:016x}{x:016x}", path, ROW_COUNT) for x, path in enumerate(paths)]
     for name in WORKERS[:2]:
@@ -86,6 +88,7 @@ def commit_paths(cluster, version, paths):
         kept = [x for x in inventory.files if x.path not in paths] if inventory else []
         cluster.registry.add_worker(name)
         cluster.report_files(name, kept + [FileEntry(x.path, x.id, ROW_COUNT) for x in blocks])
+    cluster.locations.scan_seconds |= zip(WORKERS, scan_seconds, strict=False)
     snapshot = Snapshot("claims", "c", tuple(blocks))
     plan = run_steps(cluster.planner.create_commit_plan(snapshot, cluster.locations))
     return {block.path: list_workers_by_block(plan)[block.id] for block in blocks}
@@ -106,3 +109,19 @@ def test_slow_worker_hashes_fewer_new_files():
     commit_paths(cluster, 1, ["first.parquet"])
     cluster.registry.speeds[WORKERS[0]] = 0.5
     assert Counter(commit_paths(cluster, 2, paths).values()) == {WORKERS[0]: 3, WORKERS[1]: 6}
+
+
+@pytest.mark.parametrize(
+    ("scan_seconds", "file_count", "expected"),
+    [((0.9, 0.1), 8, 3), ((0.009, 0.001), 8, 4), ((0.9, 0.1), 100, 50)],
+)
+def test_worker_with_a_slow_scan_hashes_fewer_files_of_a_night(scan_seconds, file_count, expected):
+    """A short scan shows nothing, and a large delivery decides the owners for good."""
+    cluster = Cluster()
+    commit_paths(cluster, 1, [f"first-{index}.parquet" for index in range(100)])
+    files = cluster.locations.inventories[WORKERS[0]].files
+    cluster.create_plan(
+        Snapshot("claims", "1", tuple(Block(x.block_id, x.path, x.row_count) for x in files))
+    )
+    paths = [f"new-{index}.parquet" for index in range(file_count)]
+    assert Counter(commit_paths(cluster, 2, paths, scan_seconds).values())[WORKERS[0]] == expected

@@ -50,6 +50,7 @@ class BlockLocations:
     def __init__(self) -> None:
         self.inventories: dict[str, Inventory] = {}
         self.versions: dict[str, str] = {}
+        self.scan_seconds: dict[str, float] = {}  # by worker, its latest `ScanReply.seconds`
         # Workers whose entry in `inventories` predates their retirement.
         self.retired_workers: set[str] = set()
         self.rescanned_at = 0.0  # one rescan serves all the delayed jobs of the dataset
@@ -74,7 +75,7 @@ class BlockLocations:
             return False
         if worker in self._pending_changes:
             self.update_index()
-        self._scan_ids[worker] = reply.scan_id
+        self._scan_ids[worker], self.scan_seconds[worker] = reply.scan_id, reply.seconds
         previous = self.inventories.get(worker, Inventory()).files
         removed, added = compare_files(previous, reply.inventory.files)
         self.inventories[worker], self.versions[worker] = reply.inventory, reply.version

@@ -16,6 +16,7 @@ from fewround.coordinator.core.rebalancing import Rebalancer
 from fewround.coordinator.core.row_coverage import RowSet
 from fewround.coordinator.core.scheduler import INCREMENT_SHARE
 from fewround.coordinator.core.series_owners import SeriesOwners
+from fewround.coordinator.core.speeds import adjust_speeds
 from fewround.coordinator.core.work_budget import Work, WorkBudget
 from fewround.coordinator.core.worker_registry import Liveness, WorkerRegistry
 from fewround.protocol.datasets import Block, Snapshot
@@ -175,6 +176,12 @@ class AssignmentPlanner:
             else:
                 unassigned_rows.add([rows])
         contested = {rows for rows, names in holders.items() if len(names) > 1}
+        new_row_count = hashed.total() + count_rows(holders)
+        if is_increment := new_row_count < INCREMENT_SHARE * sum(row_counts.values()):
+            scanned = Counter[str]()
+            for rows, names in holders.items():
+                scanned.update(dict.fromkeys(names, rows[2] - rows[1]))
+            speeds = dict(adjust_speeds(speeds, scanned, locations.scan_seconds))
         groups, restated = series.group_ranges(snapshot.blocks, holders, loads, locations)
         fixed_loads = defaultdict[str, float](float)
         for rows, name in restated.items():
@@ -192,7 +199,6 @@ class AssignmentPlanner:
         series.record_owners(snapshot.blocks if groups else (), workers, locations)
         parts = create_parts(assignment)
         hashed.update({name: part.row_count for name, part in parts})
-        is_increment = hashed.total() < INCREMENT_SHARE * sum(row_counts.values())
         return AssignmentPlan(parts, unassigned_rows, is_increment)
 
     def find_new_ranges(

@@ -9,6 +9,27 @@ _MAXIMUM_SMOOTHING = 0.25
 _SPEED_ERROR = 0.03
 _NOISE_SMOOTHING = 0.1
 _SUDDEN_LOSS_RATIO = 0.25  # to the median speed
+_MINIMUM_SCAN_SECONDS = 0.05  # of the median worker; a shorter scan has mostly fixed costs
+
+
+def adjust_speeds(
+    speeds: Mapping[str, float], row_counts: Mapping[str, int], scan_seconds: Mapping[str, float]
+) -> Mapping[str, float]:
+    """Return `speeds`, lowered for each worker that has just scanned its new rows slowly.
+
+    A scan reads and hashes each new file, so it shows how busy a worker's host is at this moment.
+    """
+    seconds = {name: scan_seconds[name] for name in row_counts if scan_seconds.get(name)}
+    if statistics.median(seconds.values() or [0.0]) < _MINIMUM_SCAN_SECONDS:
+        return speeds
+    costs = {name: seconds[name] / row_counts[name] for name in seconds}
+    median = statistics.median(costs.values())
+    lowered = {
+        name: min(speeds.get(name, 1.0), max(median / cost, _SUDDEN_LOSS_RATIO))
+        for name, cost in costs.items()
+        if cost > median
+    }
+    return {**speeds, **lowered}
 
 
 class SpeedEstimates:
