@@ -2,10 +2,11 @@
 
 import itertools
 import random
+from unittest.mock import Mock
 
 import pytest
 
-from fewround.coordinator.core import events
+from fewround.coordinator.core import admission, events
 from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
 from fewround.protocol.datasets import Block, Snapshot
 from tests.support.core_scenarios import ROW_COUNT, Scenario
@@ -227,6 +228,44 @@ def test_snapshots_with_the_same_unreachable_block_share_one_limit():
     assert "Snapshot 19 " in runs[-1].delay_reason.message
     assert submit_job("reachable", "abc").is_started
     assert submit_job("candidate", "abcd", is_commit=True).is_started
+
+
+def test_events_visit_no_job_of_a_full_queue(monkeypatch):
+    cluster = BusyCluster()
+    for index in range(500):
+        cluster.submit_job(str(index % 7), priority=-index % 3)
+    monkeypatch.setattr(admission, "_get_order", get_order := Mock(wraps=admission._get_order))
+    cluster.scenario.handle_event(events.TimeElapsed(0.01))
+    cluster.run_jobs(1)
+    cluster.submit_job("other", priority=-5)
+    assert get_order.call_count < 300
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_omitting_queued_jobs_changes_no_order(seed, monkeypatch):
+    def list_started_jobs():
+        cluster, generator, history = BusyCluster(), random.Random(seed), []
+        jobs = cluster.scenario.core.jobs
+        for _ in range(400):
+            action, priority = generator.random(), generator.randrange(3)
+            queued_ids = [job_id for job_id, run in jobs.items() if not run.is_started]
+            if action < 0.5 or not queued_ids:
+                share = generator.choice([REFIT_SHARE, 1.0, 1.0, 10.0])
+                cluster.submit_job(generator.choice("abc"), share, priority=priority)
+            elif action < 0.55:
+                cluster.scenario.handle_event(events.JobClosed(generator.choice(queued_ids)))
+            elif action < 0.6:
+                event = events.PriorityRaised(generator.choice(queued_ids), 3)
+                cluster.scenario.handle_event(event)
+                cluster._resume_programs()
+            else:
+                cluster.run_task()
+            history.append([(job_id, run.is_started) for job_id, run in jobs.items()])
+        return history
+
+    actual = list_started_jobs()
+    monkeypatch.setattr(admission.Admission, "_enqueue_job", Mock())
+    assert actual == list_started_jobs()
 
 
 def test_paused_jobs_hold_no_slot():

@@ -6,9 +6,12 @@ It increases with all work, so a waiting job eventually precedes every new one. 
 involved, and a new leader derives the order again from the saved jobs.
 """
 
-from bisect import bisect, insort
+import heapq
+from bisect import bisect, bisect_left, insort
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import count, takewhile
+from operator import attrgetter
 
 from fewround.coordinator.core.events import ExchangeRequested
 from fewround.coordinator.core.job import JobRun
@@ -34,6 +37,7 @@ class _Entry:
     run: JobRun
     expected_work: float  # like all work and virtual time, in rows of a fit
     deadline: float
+    sequence: int
     charged_work: float = 0.0
 
     @property
@@ -44,6 +48,12 @@ class _Entry:
 class Admission:
     def __init__(self) -> None:
         self._entries: dict[str, _Entry] = {}  # by job id
+        # Jobs that were not admitted, and whose state only their admission can change, stay sorted
+        # in `_queue`. `iterate_jobs` visits them only while the smallest of them may be admitted.
+        self._queue: list[_Entry] = []
+        self._queued_works: list[float] = []  # sorted
+        self._unqueued: dict[str, _Entry] = {}  # all others, by job id
+        self._sequence_numbers = count()
         self._virtual_time = 0.0
 
     def add_job(self, run: JobRun) -> None:
@@ -59,10 +69,19 @@ class Admission:
         )
         arrival = -job.age * job.snapshot.row_count if job.age else self._virtual_time
         deadline = arrival + backlog + _DEADLINE_FACTOR * work
-        self._entries[job.job_id] = _Entry(run, work, deadline)
+        entry = _Entry(run, work, deadline, next(self._sequence_numbers))
+        self._entries[job.job_id] = self._unqueued[job.job_id] = entry
+
+    def dequeue_job(self, job_id: str) -> None:
+        """Have the next `iterate_jobs` visit the job. Call it before its order or state changes."""
+        if job_id not in self._unqueued:
+            entry = self._unqueued[job_id] = self._entries[job_id]
+            del self._queue[bisect_left(self._queue, _get_order(entry), key=_get_order)]
+            del self._queued_works[bisect_left(self._queued_works, entry.work)]
 
     def remove_job(self, job_id: str) -> None:
-        entry = self._entries[job_id]
+        self.dequeue_job(job_id)
+        entry = self._unqueued.pop(job_id)
         if entry.run.is_started:
             self._advance_time(entry.expected_work)
         del self._entries[job_id]
@@ -71,6 +90,7 @@ class Admission:
 
     def rank_exchange(self, request: ExchangeRequested) -> tuple[int, float]:
         """Charge the job for `request`, and return the rank of its tasks."""
+        self.dequeue_job(request.job_id)
         entry = self._entries[request.job_id]
         job = entry.run.job
         round_work = _ROUND_SHARE * job.snapshot.row_count
@@ -86,35 +106,58 @@ class Admission:
         return -job.priority, entry.deadline
 
     def iterate_jobs(self) -> Iterator[tuple[JobRun, bool]]:
-        """Yield each job in order, and whether it may start or continue, which the caller does."""
+        """Yield the jobs in order, and whether each may start or continue, which the caller does.
+
+        A job that is omitted was not admitted before, and is not now.
+        """
         running_works: list[float] = []  # sorted
         # Jobs that wait for memory keep new ones from starting, but not those that hold it.
         waiting_works: list[float] = []
         shared_reasons, waiter_reasons = self._find_shared_delays()
-        for entry in sorted(self._entries.values(), key=_get_order):
+
+        def count_jobs(work: float, is_new: bool) -> int:
+            limit = _WORK_RATIO * work
+            return bisect(running_works, limit) + is_new * bisect(waiting_works, limit)
+
+        def may_change_queued_job(_: _Entry) -> bool:
+            return bool(shared_reasons) or count_jobs(least_work, True) < MAXIMUM_RUNNING_JOB_COUNT
+
+        least_work = self._queued_works[0] if self._queue else 0.0
+        queued = takewhile(may_change_queued_job, self._queue.copy())
+        unqueued = sorted(self._unqueued.values(), key=_get_order)
+        for entry in heapq.merge(unqueued, queued, key=_get_order) if self._queue else unqueued:
             run = entry.run
             reasons = waiter_reasons if run.waits_for_memory else shared_reasons
             may_share = reasons and _may_share_delay(run)
             run.shared_delay_reason = reasons.get(_get_snapshot_key(run)) if may_share else None
-            running_count = bisect(running_works, _WORK_RATIO * entry.work)
-            if waiting_works and not (run.is_started or run.job.is_commit):
-                running_count += bisect(waiting_works, _WORK_RATIO * entry.work)
-            yield run, running_count < MAXIMUM_RUNNING_JOB_COUNT and not run.shared_delay_reason
+            running_count = count_jobs(entry.work, not (run.is_started or run.job.is_commit))
+            is_admitted = running_count < MAXIMUM_RUNNING_JOB_COUNT and not run.shared_delay_reason
+            if is_admitted or run.shared_delay_reason:
+                self.dequeue_job(run.job.job_id)
+            yield run, is_admitted
             if run.is_started and not (run.delay_reason or run.is_paused):
                 insort(running_works, entry.work)
             elif run.waits_for_memory and not run.delay_reason:
                 insort(waiting_works, entry.work)
+            elif run.is_queued and not (is_admitted or run.is_admitted or run.job.is_commit):
+                self._enqueue_job(entry)
+
+    def _enqueue_job(self, entry: _Entry) -> None:
+        if self._unqueued.pop(entry.run.job.job_id, None):  # unless it is queued or was closed
+            insort(self._queue, entry, key=_get_order)
+            insort(self._queued_works, entry.work)
 
     def _find_shared_delays(self) -> tuple[_Reasons, _Reasons]:
         """Return the reasons of delay for the jobs that would start, and that wait for memory.
 
         The latter wait for delayed jobs, so their timeouts would otherwise add up.
         """
-        runs = [entry.run for entry in self._entries.values()]
+        runs = [x.run for x in sorted(self._unqueued.values(), key=attrgetter("sequence"))]
         delayed = [run for run in runs if run.delay_reason and run.lacks_holders()]
         waiter_count = sum(run.waits_for_memory for run in runs) if delayed else 0
         if len(delayed) < MAXIMUM_RUNNING_JOB_COUNT and not waiter_count:
             return {}, {}
+        runs = [entry.run for entry in self._entries.values()]
         waiting = {_get_snapshot_key(run): run for run in runs if _may_share_delay(run)}
         reasons: _Reasons = {}
         waiter_reasons: _Reasons = {}
@@ -138,6 +181,6 @@ def _get_snapshot_key(run: JobRun) -> tuple[str, str]:
     return run.job.snapshot.dataset, run.job.snapshot.id
 
 
-def _get_order(entry: _Entry) -> tuple[int, bool, float, float]:
+def _get_order(entry: _Entry) -> tuple[int, bool, float, float, int]:
     job = entry.run.job
-    return -job.priority, not entry.run.is_started, entry.deadline, job.submitted_at
+    return -job.priority, not entry.run.is_started, entry.deadline, job.submitted_at, entry.sequence

@@ -111,9 +111,11 @@ class Core:
                 self._request_exchange(event)
                 return self._advance_job(self.jobs[event.job_id])
             case JobPaused(job_id, is_paused) if job_id in self.jobs:
+                self._admission.dequeue_job(job_id)
                 self.jobs[job_id].is_paused = is_paused
                 self.jobs[job_id].waits_for_memory = event.waits_for_memory
             case PriorityRaised(job_id, priority) if job_id in self.jobs:
+                self._admission.dequeue_job(job_id)
                 instructions += self._run_step(self.jobs[job_id], self._raise_priority, priority)
             case JobClosed(job_id) if job_id in self.jobs:
                 instructions += self._close_job(job_id)
