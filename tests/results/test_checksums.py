@@ -1,5 +1,8 @@
 """A checksum depends on the numbers of a result, and not on their notation."""
 
+from unittest.mock import Mock
+
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -47,6 +50,23 @@ def test_checksum_ignores_the_sign_of_a_zero_covariance(result):
     saved = add_checksum(replace(result, covariance=[[1.0, -0.0], [-0.0, 1.0]]))
     assert not has_wrong_checksum(replace(saved, covariance=[[1.0, 0.0], [0.0, 1.0]]))
     assert has_wrong_checksum(replace(saved, covariance=[[1.0, -0.01], [-0.01, 1.0]]))
+
+
+def test_matrices_are_not_decoded_in_one_call(result, monkeypatch):
+    """A covariance of 2,000 parameters would hold the interpreter lock for half a second."""
+    result = replace(result, covariance=[[1, 0.5], [0.5, 1]], covariance_root=[[0.25], [2]])
+    with monkeypatch.context() as patch:
+        patch.setattr(msgspec.json, "decode", decode := Mock(wraps=msgspec.json.decode))
+        saved = add_checksum(result)
+    (document,) = (msgspec.json.decode(call.args[0]) for call in decode.call_args_list)
+    assert (document["covariance"], document.get("covariance_root")) == (None, None)
+    assert saved.checksum
+    assert not has_wrong_checksum(msgspec.json.decode(encode_result(saved), type=type(saved)))
+
+
+def test_fit_whose_covariance_is_not_finite_gets_no_checksum(result):
+    result = replace(result, checksum=None, covariance=[[1.0, 0.0], [0.0, float("nan")]])
+    assert add_checksum(result).checksum is None
 
 
 def test_checksum_of_a_commits_changes_is_that_of_any_other_list(result, monkeypatch):

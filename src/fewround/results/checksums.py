@@ -11,12 +11,12 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fewround.protocol.results import Coverage, Result, ResultType, encode_json
+from fewround.protocol.results import Coverage, FitResult, Result, ResultType, encode_json
 from fewround.results.manifests import compute_row_digest
 
 CHECKSUM_PROBLEM = "The content does not match `checksum`, so it was edited or damaged."
 _NULL_FIELD = re.compile(rb',"\w+":null')  # no JSON string can contain it
-_MATRIX_FIELDS = ("covariance", "covariance_root")
+_MATRIX_FIELDS = {"covariance": list[float | None], "covariance_root": list[float]}  # row types
 _UNCHANGED_TYPES = frozenset({str, int, bool})
 
 
@@ -31,14 +31,33 @@ def encode_result(result: Result) -> bytes:
 
 def add_checksum(result: ResultType) -> ResultType:
     try:  # the checksum is of the values that a reader decodes
-        decoded = msgspec.json.decode(encode_result(result), type=type(result))
-    except msgspec.ValidationError:  # such as a total that is not finite; readers reject it too
+        decoded = _convert_through_json(result)
+    except (msgspec.ValidationError, ValueError):  # readers reject it too, as for an infinite total
         return result
     return replace(result, checksum=_compute_checksum(decoded))
 
 
 def has_wrong_checksum(result: Result) -> bool:
     return result.checksum is not None and result.checksum != _compute_checksum(result)
+
+
+class _UncheckedFit(FitResult, kw_only=True, tag="fit"):
+    def __post_init__(self) -> None:
+        """Accept a fit without its matrices."""
+
+
+def _convert_through_json(result: Result) -> Result:
+    """Matrices are decoded by rows, since one call holds the interpreter lock until it returns."""
+    if not isinstance(result, FitResult):
+        return msgspec.json.decode(encode_json(result), type=type(result))
+    remainder, matrices = copy.copy(result), {}
+    for name, row_type in _MATRIX_FIELDS.items():
+        if rows := getattr(result, name):
+            decode_row = msgspec.json.Decoder(row_type).decode
+            matrices[name] = [decode_row(encode_json(row)) for row in rows]
+            setattr(remainder, name, None)
+    decoded = msgspec.json.decode(encode_json(remainder), type=_UncheckedFit)
+    return FitResult(**msgspec.structs.asdict(decoded) | matrices)
 
 
 def _compute_checksum(result: Result) -> str:

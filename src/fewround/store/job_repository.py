@@ -225,7 +225,6 @@ class JobRepository(RecordRepository):
         submission: AnySubmission = msgspec.json.decode(content, type=AnySubmission)
         return submission
 
-    @serialize_write
     async def finish_job(
         self, status: JobStatus, result: bytes, assignments: Mapping[int, bytes] | None = None
     ) -> None:
@@ -233,14 +232,20 @@ class JobRepository(RecordRepository):
 
         `assignments` are new entries of `status.assignment_log`, by index.
         """
+        # A result this large is mostly covariance digits, for which level 1 is faster and smaller.
+        level = 1 if len(result) > 2**21 else 3
+        await self._write_result(status, result, await compress_blob(result, level), assignments)
+
+    @serialize_write
+    async def _write_result(
+        self, status: JobStatus, result: bytes, blob: bytes, assignments: Mapping[int, bytes] | None
+    ) -> None:
         job_id = status.job_id
         if self._is_final(job_id):
             raise ConflictError(f"Job {job_id} is already {self._jobs[job_id].status}.")
         if not status.snapshot and job_id in self._jobs:  # its commit may have just been saved
             status = replace(status, snapshot=self._jobs[job_id].snapshot)
-        # A result this large is mostly covariance digits, for which level 1 is faster and smaller.
-        level = 1 if len(result) > 2**21 else 3
-        blobs = {f"{RESULT_PREFIX}{job_id}/": await compress_blob(result, level)}
+        blobs = {f"{RESULT_PREFIX}{job_id}/": blob}
         format_key = partial(format_sequence_key, ASSIGNMENT_PREFIX, status.assignment_log)
         entries = {format_key(index): entry for index, entry in (assignments or {}).items()}
         blobs |= {key: await compress_blob(entry) for key, entry in entries.items()}

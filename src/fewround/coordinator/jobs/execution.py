@@ -81,7 +81,9 @@ class Execution:
         self._publish_files = publish_files
         self._driver = driver
         self._job = job
-        self._program = program
+        self._program: Program | None = program
+        # If it is set, a job that must wait for its admission discards its program until then.
+        self.reload_program: Callable[[], Awaitable[Program]] | None = None
         self._members = members
         self._levels = levels
         self._log = log
@@ -186,6 +188,8 @@ class Execution:
         await wait_for_turn()
         self._memory.reservation.raise_priority = self.raise_priority
         await self._memory.reserve_bytes(self._initial_bytes)
+        if self.reload_program and self._program is None:
+            self._program = await self.reload_program()
         step = await self._resume_program(None)
         while isinstance(step, Exchange):
             reply = await self._collect_reply(step)
@@ -253,9 +257,13 @@ class Execution:
         first_index = self._log.count_replayable_records()
         self._driver.open_job(replace(job, first_exchange_index=first_index))
         self._is_open = True
+        run = self._driver.core.jobs.get(job.job_id)
+        if self.reload_program and run and not run.is_admitted:
+            self._program = None
 
     async def _resume_program(self, reply: Aggregate | None) -> Exchange | Result:
         """Return the next step for which neither an earlier leader nor job has left a reply."""
+        assert self._program
         while True:
             if reply is not None:
                 await self._memory.reserve_bytes(estimate_label_bytes(reply, self._label_limits))

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 
 import msgspec
 from msgspec import Raw
@@ -37,6 +37,7 @@ from fewround.store.interface import (
 from fewround.store.repository import Repository
 
 _PLAN_POLL_SECONDS = 0.25
+_MINIMUM_OWN_LOG_PARAMETER_COUNT = 1000  # its covariance has 20 MB, far more than a checkpoint
 
 
 class JobResults:
@@ -52,8 +53,12 @@ class JobResults:
         self._assignment_logs: dict[str, tuple[str, LogHead]] = {}  # with its id, by dataset
 
     async def save_result(self, status: JobStatus, execution: Execution, result: Result) -> None:
-        async with self._assignment_lock.acquire(status.kind, status.priority):
-            log_id, head = self._assignment_logs.get(status.dataset, ("", LogHead()))
+        """A result that takes seconds to encode gets its own log, so that no other job waits."""
+        has_own_log = _is_large_fit(result) and status.kind != "refit"
+        logs = {} if has_own_log else self._assignment_logs
+        lock = self._assignment_lock.acquire(status.kind, status.priority)
+        async with nullcontext() if has_own_log else lock:
+            log_id, head = logs.get(status.dataset, ("", LogHead()))
             saved = await run_in_foreground(
                 create_saved_result, result, execution.records, execution.snapshot, head
             )
@@ -64,7 +69,7 @@ class JobResults:
             # A cancellation is saved first, so the write fails if this task is cancelled.
             await self.save_final_status(status, saved.content, saved.entries)
             if (current := self._repository.jobs.get(status.job_id)) and current.assignment_log:
-                self._assignment_logs[status.dataset] = log_id, saved.head
+                logs[status.dataset] = log_id, saved.head
                 changes = result.changes if isinstance(result, FitResult) else None
                 if changes and changes.exceeds_max_rate_change:
                     await metrics.record_failure(self._repository, status.dataset, "broken_limit")
@@ -197,6 +202,11 @@ class JobResults:
                     self.begin_assignment_log(dataset, head)
                 return
             await asyncio.sleep(_PLAN_POLL_SECONDS)
+
+
+def _is_large_fit(result: Result) -> bool:
+    covariance = result.covariance if isinstance(result, FitResult) else None
+    return len(covariance or ()) >= _MINIMUM_OWN_LOG_PARAMETER_COUNT
 
 
 def audit_job_event(

@@ -51,6 +51,7 @@ from fewround.protocol.api import (
 )
 from fewround.protocol.block_table import PackedBlocks
 from fewround.protocol.datasets import Snapshot
+from fewround.protocol.exchange import Program
 from fewround.protocol.job_kinds import get_job_kind
 from fewround.protocol.results import FitResult, Result
 from fewround.protocol.saved_fits import DataIdentity
@@ -63,6 +64,7 @@ from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
 
 _SCAN_REUSE_SECONDS = 60.0  # for which the jobs of a run rely on the scan of its commit
+_MINIMUM_RELOADED_BYTES = 2**18  # of a decoded submission, which a queued job does not keep
 _RESUMPTION_POLL_SECONDS = 0.002
 _RESUMPTION_POLL_COUNT = 100  # it limits the wait for a job that commits or loads a snapshot
 
@@ -285,7 +287,9 @@ class JobService:
                 result = await early.wait_for_result()
             if result is None:
                 snapshot = await self._load_snapshot(status)
-                result = await self._execute_job(status, submission, snapshot)
+                running = self._execute_job(status, submission, snapshot)
+                del submission, early  # see `_reload_program`
+                result = await running
             await self._deferred_comparisons.check_snapshot(status.dataset, status.snapshot)
             assert job.execution
             manifest = replace(result.manifest, submitter=status.submitter)
@@ -342,7 +346,7 @@ class JobService:
             list_excluded = partial(self.outputs.list_excluded_workers, status.dataset)
         fits, new_blocks = await catalog.load_fits(repository, submission), None
         kind, deliveries, removed_blocks = get_job_kind(submission), {}, None
-        if kind.previous_field and (previous := fits.get(kind.previous_field)):
+        if previous := fits.get(kind.previous_field or ""):
             new_blocks, removed_blocks = await self._comparisons.compare_with_fit(
                 previous, snapshot
             )
@@ -379,13 +383,13 @@ class JobService:
             list_excluded_workers=list_excluded,
         )
         data = DataIdentity(status.dataset, snapshot.id)
-        program = create_program(submission, fits, new_blocks, deliveries, data)
+        create = partial(create_program, new_blocks=new_blocks, deliveries=deliveries, data=data)
         levels = self._levels if kind.uses_cached_levels else LevelsCache()
         log = ExchangeLog(repository, self._log_budget, self.attempts, status.job_id, snapshot)
         execution = Execution(
             self._driver,
             job,
-            program,
+            create(submission, fits),
             set(members),
             levels,
             log,
@@ -394,14 +398,22 @@ class JobService:
             estimate_fit_bytes(fits.values()),
         )
         self.active[status.job_id].execution = execution
+        is_large = self.active[status.job_id].usage.byte_count >= _MINIMUM_RELOADED_BYTES
+        if is_large and not (is_committed or status.model or publish_files):
+            execution.reload_program = partial(self._reload_program, status.job_id, create)
+        key = None if is_committed else compute_sharing_key(status, submission)
+        del submission, fits, previous
         result = await self._equal_jobs.run_job(
-            None if is_committed else compute_sharing_key(status, submission),
-            execution,
-            partial(self.attempts.wait_for_turn, status),
+            key, execution, partial(self.attempts.wait_for_turn, status)
         )
         if isinstance(result, FitResult) and result.changes:
             result.changes.removed_blocks = removed_blocks
         return result
+
+    async def _reload_program(self, job_id: str, create: Callable[..., Program]) -> Program:
+        """Only its program refers to a queued job's submission, so discarding that frees both."""
+        submission = await self._repository.load_submission(job_id)
+        return create(submission, await catalog.load_fits(self._repository, submission))
 
     def _get_latest_commit(self, dataset: str) -> LatestCommit:
         """Return the same object until the dataset changes."""

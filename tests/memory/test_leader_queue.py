@@ -1,0 +1,136 @@
+"""Queued jobs keep no large submission, and a large result does not hold up a small job."""
+
+import asyncio
+import gc
+import json
+import weakref
+from contextlib import asynccontextmanager
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import fewround
+from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
+from fewround.coordinator.jobs import job_results, service
+from fewround.passes.registry import decode_request
+from fewround.protocol.messages import Contribution, Scan, Task
+from fewround.protocol.saved_fits import extract_saved_fit
+from fewround.protocol.specification import ModelSpecification
+from fewround.store import job_repository
+from fewround.store.sqlite import SqliteStore
+from tests.support.designs import create_table
+from tests.support.leaders import answer_scan, run_leader, wait_until
+from tests.support.rows import compute_reply, create_source
+from tests.support.stores import SUBMISSION, run_in_event_loop
+
+GENERATOR = np.random.default_rng(0)
+TABLE = create_table(
+    y=GENERATOR.poisson(2, 100), a=GENERATOR.normal(size=100), b=GENERATOR.normal(size=100)
+)
+
+
+class Design(dict):
+    """Unlike a `dict`, it allows a weak reference."""
+
+
+@asynccontextmanager
+async def run_worker(directory):
+    """Yield a leader, and an event without which its worker answers no task."""
+    source, may_reply = create_source(TABLE), asyncio.Event()
+
+    async def answer_message(message):
+        if isinstance(message, Scan):
+            answer_scan(leader, connection, message, "a")
+        elif isinstance(message, Task):
+            await may_reply.wait()
+            aggregate = compute_reply(decode_request(message.request), source)
+            reply = Contribution(message.token, message.index, 100, 0.0, aggregate)
+            leader.handle_message(connection, reply, 0)
+
+    def send_message(message, *_):
+        tasks.append(asyncio.create_task(answer_message(message)))
+        return 0
+
+    async with asyncio.timeout(120), run_leader(SqliteStore(directory)) as (leader, connection):
+        connection.send_message, tasks = send_message, []
+        yield SimpleNamespace(leader=leader, jobs=leader.jobs, may_reply=may_reply)
+
+
+def create_submission(formula, index=0, **fields):
+    model = ModelSpecification(formula=formula, where=f"y < {99 + index}")
+    return replace(SUBMISSION, model=model, **fields)
+
+
+async def load_document(jobs, job_id):
+    await jobs.wait_for_job(job_id, None)
+    return json.loads(await jobs.load_result(job_id))
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        None,
+        pytest.param(
+            "registered",
+            marks=pytest.mark.xfail(strict=True, reason="A run's queued jobs keep their fits."),
+        ),
+    ],
+)
+@run_in_event_loop
+async def test_queued_job_keeps_no_large_submission(tmp_path, monkeypatch, model):
+    monkeypatch.setattr(service, "_MINIMUM_RELOADED_BYTES", 0)
+    fit = fewround.fit(TABLE.to_pandas(), "y ~ a").result
+    async with run_worker(tmp_path) as cluster:
+        jobs, runs = cluster.jobs, cluster.leader.driver.core.jobs
+        for index in range(MAXIMUM_RUNNING_JOB_COUNT):
+            await jobs.submit_job(create_submission("y ~ a", index))
+        await wait_until(
+            lambda: sum(x.is_started for x in runs.values()) == MAXIMUM_RUNNING_JOB_COUNT
+        )
+        start = replace(extract_saved_fit(fit), design=Design(fit.design))
+        reference = weakref.ref(start.design)
+        job = await jobs.submit_job(create_submission("y ~ a", start=start), model=model)
+        del start
+        await wait_until(lambda: job.job_id in runs)
+        gc.collect()
+        is_freed = reference() is None
+        cluster.may_reply.set()
+        document = await load_document(jobs, job.job_id)
+    expected = [entry.estimate for entry in fit.coefficients]
+    assert [x["estimate"] for x in document["coefficients"]] == pytest.approx(expected, abs=1e-3)
+    assert is_freed
+
+
+@run_in_event_loop
+async def test_small_fit_ends_while_a_large_result_is_being_saved(tmp_path, monkeypatch):
+    monkeypatch.setattr(job_results, "_MINIMUM_OWN_LOG_PARAMETER_COUNT", 3)
+    compress_blob, is_saving, may_save = (
+        job_repository.compress_blob,
+        *(asyncio.Event() for _ in range(2)),
+    )
+
+    async def compress_slowly(content, *arguments):
+        if b"y ~ a + b" in content and b'"covariance":[' in content:
+            is_saving.set()
+            await may_save.wait()
+        return await compress_blob(content, *arguments)
+
+    monkeypatch.setattr(job_repository, "compress_blob", compress_slowly)
+    async with run_worker(tmp_path) as cluster:
+        jobs = cluster.jobs
+        cluster.may_reply.set()
+        first = await jobs.submit_job(create_submission("y ~ b"))
+        await jobs.wait_for_job(first.job_id, None)
+        large = await jobs.submit_job(create_submission("y ~ a + b"))
+        await is_saving.wait()
+        small = await jobs.submit_job(create_submission("y ~ a"))
+        try:
+            assert (await jobs.wait_for_job(small.job_id, 60)).assignment_log == first.job_id
+        finally:
+            may_save.set()
+        document = await load_document(jobs, large.job_id)
+        await jobs.delete_job(large.job_id)
+        for each in (document, await load_document(jobs, small.job_id)):
+            assert each["manifest"]["rounds"][-1]["contributions"][0]["blocks"] == [0]
