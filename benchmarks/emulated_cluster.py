@@ -1,7 +1,6 @@
 """Real coordinators with TLS, on SQLite or three etcd members, and emulated workers."""
 
 import contextlib
-import http.client
 import json
 import multiprocessing
 import subprocess
@@ -17,10 +16,9 @@ from support import generate_data
 from fewround import Client
 from fewround.cluster.deployment import Server, create_deployment, load_deployment
 from fewround.cluster.ports import reserve_ports
-from fewround.tls import create_client_context
 
 REAL_ROW_COUNT = 20_000  # of the dataset whose sums every worker returns
-_PROBE_SECONDS = 0.01
+_PROBE_SCRIPT = Path(__file__).with_name("health_probe.py")
 
 
 class EmulatedCluster(contextlib.ExitStack):
@@ -122,26 +120,20 @@ class EmulatedCluster(contextlib.ExitStack):
     @contextlib.contextmanager
     def measure_stalls(self):
         """Yield a list of the latencies of health checks, which need only the leader's loop."""
-        context = create_client_context(self.directory / "ca.pem")
         port = self._servers[self.leader_name].ports[0]
-        connection = http.client.HTTPSConnection("127.0.0.1", port, context=context)
-        finished, latencies = threading.Event(), [0.0]
+        command = sys.executable, _PROBE_SCRIPT, self.directory / "ca.pem", str(port)
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as probe:
+            latencies = [float(probe.stdout.readline())]
 
-        def send_requests():
-            while not finished.wait(_PROBE_SECONDS):
-                start_time = time.perf_counter()
-                connection.request("GET", "/healthz")
-                connection.getresponse().read()
-                latencies.append(time.perf_counter() - start_time)
+            def read_latencies():
+                for line in probe.stdout:
+                    latencies.append(float(line))
 
-        with contextlib.closing(connection):
-            connection.connect()
-            thread = threading.Thread(target=send_requests)
-            thread.start()
+            (thread := threading.Thread(target=read_latencies)).start()
             try:
                 yield latencies
             finally:
-                finished.set()
+                probe.stdin.close()
                 thread.join()
 
     def _kill_coordinator(self, name):

@@ -38,3 +38,10 @@ async def test_long_call_stops_neither_the_event_loop_nor_later_calls():
     assert not long_call.done()
     is_released.set()
     assert await long_call
+
+
+@run_in_event_loop
+async def test_call_waits_behind_one_call_of_another_priority():
+    order = []
+    await asyncio.gather(*(run_in_foreground(order.append, x, priority=x) for x in [-1] * 8 + [9]))
+    assert order[:2] == [-1, 9]

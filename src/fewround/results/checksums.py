@@ -50,7 +50,7 @@ def _convert_through_json(result: Result) -> Result:
     """Matrices are decoded by rows, since one call holds the interpreter lock until it returns."""
     if not isinstance(result, FitResult):
         return msgspec.json.decode(encode_json(result), type=type(result))
-    remainder, matrices = copy.copy(result), {}
+    remainder, matrices = copy.copy(result), dict[str, Any]()
     for name, row_type in _MATRIX_FIELDS.items():
         if rows := getattr(result, name):
             decode_row = msgspec.json.Decoder(row_type).decode

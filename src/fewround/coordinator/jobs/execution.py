@@ -311,7 +311,9 @@ class Execution:
         with self._memory.hold_replies(self._reply_shape[0], len(self._members)):
             record = await self._memory.wait_for_exchange(self._run_exchange(exchange))
             self.records.append(record)
-            reply, compact = await run_in_foreground(_merge_replies, record.result)
+            reply, compact = await run_in_foreground(
+                _merge_replies, record.result, priority=self._job.priority
+            )
         if not reply.errors:
             self._log.add_exchange(exchange, record.result.token.digest, compact, record)
         if levels := get_cached_request(exchange):

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Any, TypeVar
 
 from msgspec import Struct, structs
@@ -68,10 +68,11 @@ class JobMemory:
 
     async def run_step(self, function: Callable[..., _Value], *arguments: object) -> _Value:
         """A cancellation cannot stop a thread, so a large job keeps its memory until that ends."""
+        run = partial(run_in_foreground, priority=self.reservation.priority)
         if not self.is_large:
-            return await run_in_foreground(function, *arguments)
+            return await run(function, *arguments)
         async with _get_step_slots(asyncio.get_running_loop()):
-            value = await defer_cancellation(run_in_foreground(function, *arguments))
+            value = await defer_cancellation(run(function, *arguments))
         if self.reservation.is_worth_trimming:  # a result's objects reuse no freed array
             await asyncio.to_thread(trim_heap)
         return value
