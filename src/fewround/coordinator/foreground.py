@@ -7,7 +7,7 @@ from collections.abc import Callable
 from functools import lru_cache
 from typing import TypeVar
 
-from fewround.coordinator.jobs.job_lock import JobLock
+from fewround.coordinator.job_lock import JobLock
 
 _MAXIMUM_BLOCKING_SECONDS = 0.05
 

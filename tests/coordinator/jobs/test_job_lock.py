@@ -2,7 +2,7 @@
 
 import asyncio
 
-from fewround.coordinator.jobs.job_lock import JobLock
+from fewround.coordinator.job_lock import JobLock
 from tests.support.stores import run_in_event_loop
 
 

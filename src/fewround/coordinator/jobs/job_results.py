@@ -14,8 +14,8 @@ from fewround.coordinator.access.tokens import Submitter
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.foreground import run_in_foreground
+from fewround.coordinator.job_lock import JobLock
 from fewround.coordinator.jobs.execution import Execution
-from fewround.coordinator.jobs.job_lock import JobLock
 from fewround.coordinator.manifests.assignments import LogHead, prepare_log
 from fewround.coordinator.manifests.block_lists import BlockLists, ListedBlocks
 from fewround.coordinator.manifests.compact import convert_to_compact, create_saved_result

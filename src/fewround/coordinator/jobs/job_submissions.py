@@ -19,7 +19,7 @@ from fewround.coordinator.commits.steps import OnCandidate
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.inventories.submission_check import CheckResult, SubmissionCheck
-from fewround.coordinator.jobs.job_lock import JobLock
+from fewround.coordinator.job_lock import JobLock
 from fewround.coordinator.jobs.job_results import JobResults, audit_job_event
 from fewround.coordinator.manifests.documents import encode_unsuccessful_job
 from fewround.coordinator.result_memory import measure_results, reserve_decoding
