@@ -46,6 +46,23 @@ These are single traces of a night, in milliseconds of wall time on four shared 
 **The goals of 0.15 s before the first task and 0.06 s after the last reply are not met.** In emulation, the time after the last reply shows no gain, because the round ends
 0.2 s after the hashes and so had hidden the commit's end. On 496 workers, the saved result, its checksum and its verification take 34 ms of CPU time for each model under that load.
 
+One pair of runs on 100 emulated workers, during a full test run at a load of 50 to 90, had these medians of three. They include the other changes of this release.
+
+| Seconds, before and now | Leader's CPU time | Wall time |
+|---|---|---|
+| `Client.run_models` | 1.37, 1.13 | 3.2, 3.8 |
+| `fewround run` | 1.56, 1.17 | 5.0, 3.9 |
+| `nightly.sh` | 1.53, 1.18 | 6.9, 5.5 |
+| The first commit, once | 17.4, 14.4 | 22, 32 |
+
+## Files that a night listed as read
+
+On 100 machines the result still came 0.75 s after the last reply. It listed 24,502 of 41,616 blocks as read, in 3.4 MB: a restated file made its whole segment count,
+although only the segment's claims were summed again. Listing, writing and verifying them took about 0.4 s. The trace above had shown that cost, and was wrongly taken for an artefact.
+
+An unchanged file whose merged rows had cached sums is no longer listed. With one real worker, 24 monthly files and one restated, each of four nights lists 1 block instead of 6.
+The gain in time was not measured.
+
 ## What failed
 
 - **Sorting keys that hold a hash's first bits and its index** took 41 ms, no less than before. NumPy's AVX-512 sort is slow on these Zen 4 processors: 25 ms for 500,000 values,

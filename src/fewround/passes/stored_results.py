@@ -5,6 +5,7 @@ See journal/segments.md.
 
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Sequence
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from itertools import zip_longest
 from typing import Any, Generic, Protocol, TypeVar, cast
@@ -34,6 +35,15 @@ _DECODING_COST = 8  # of a row, in merged rows of a pass
 _MAXIMUM_MEMBER_BYTES = 2**21  # the members of a subtotal stay in memory until it is complete
 
 
+_REUSED_RANGES = ContextVar[set[RowRange] | None]("_REUSED_RANGES", default=None)
+
+
+def record_reused_ranges(ranges: Iterable[RowRange]) -> None:
+    """State that the running `compute_entry` has cached sums for all of `ranges` but the claims."""
+    if (reused := _REUSED_RANGES.get()) is not None:
+        reused.update(ranges)
+
+
 class BlockSource(RowSource, Protocol):
     """Rows that belong to blocks, with the store of their results."""
 
@@ -58,7 +68,7 @@ class BlockSource(RowSource, Protocol):
 
 @dataclass(slots=True)
 class ReadRows:
-    """The rows that had no usable entry."""
+    """The rows without a usable entry, except for old ones of which only the claims were summed."""
 
     block_ids: set[Label] = field(default_factory=set)
     row_count: int = 0
@@ -165,13 +175,19 @@ class _BlockRun:
             )
             yield segment.ranges[0][0], block_class, entry
             source.start_read()
-        self.read.block_ids.update(rows[0] for rows in classes)
-        self.read.row_count = count_rows(classes)
         groups = self._group_ranges(classes)
         for group, next_group in zip_longest(groups, groups[1:]):
             source.start_read()
             rows = source.select_ranges(group, next_group[0] if next_group else None)
-            entry, is_storable = request.compute_entry(rows)
+            token = _REUSED_RANGES.set(reused := set[RowRange]())
+            try:
+                entry, is_storable = request.compute_entry(rows)
+            finally:
+                _REUSED_RANGES.reset(token)
+            new = {item for item in group if item[0] in new_ids}  # without one, any may be restated
+            read = set(group) - (reused - new) if new else set(group)
+            self.read.block_ids.update(item[0] for item in read)
+            self.read.row_count += count_rows(read)
             limit = max(
                 _MAXIMUM_ENTRY_BYTES_PER_RANGE * len(group),
                 _MAXIMUM_ENTRY_BYTES_PER_ROW * rows.row_count,

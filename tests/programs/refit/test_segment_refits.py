@@ -12,6 +12,7 @@ from fewround.passes.refit.outlier_files import select_outliers
 from fewround.passes.refit.rate_changes import FittedModel
 from fewround.programs.binding.binding import bind_design
 from fewround.programs.fit import fit_model
+from fewround.programs.refit import stored_refit
 from fewround.programs.refit.changes import Bounds
 from fewround.programs.refit.refit import refit_model
 from fewround.protocol.aggregate import merge_aggregates, unpack_result
@@ -158,6 +159,10 @@ def test_late_claims_reuse_the_sums_of_the_merged_rows(tmp_path, monkeypatch):
     monkeypatch.setattr(SegmentedSource, "new_block_ids", [blocks[0].id])
     earlier_estimates = set(estimates)
     estimates.clear()
+    reads = []
+    monkeypatch.setattr(
+        stored_refit, "_record_reads", lambda _, x: reads.append((x.block_ids, x.row_count))
+    )
     (actual, read_count), (expected, _) = (
         run_job(refit_model(load_saved_fit(previous), blocks, Bounds(0.5)), second, *arguments)
         for arguments in (
@@ -168,6 +173,8 @@ def test_late_claims_reuse_the_sums_of_the_merged_rows(tmp_path, monkeypatch):
     assert earlier_estimates
     assert earlier_estimates.isdisjoint(estimates)
     assert read_count <= POLICY_COUNT  # the totals of the new block
+    assert reads[0] == ({blocks[0].id}, POLICY_COUNT)
+    assert reads[-1][1] == MONTH_COUNT * POLICY_COUNT  # without cached sums
     assert_close(actual["deviance"], expected["deviance"])
     for name in ("rate_change", "new_blocks", "limits"):
         assert_close(actual["changes"][name], expected["changes"][name], name)

@@ -30,6 +30,7 @@ from fewround.passes.sparse_rows import (
 )
 from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import Label
+from fewround.protocol.datasets import RowRange
 from fewround.segments.format import SPARSE_ROLES
 from fewround.segments.reader import iterate_merged_batches
 from fewround.segments.statistics import Mask
@@ -43,8 +44,12 @@ def add_segment_strata(
     selection: SegmentSelection,
     labels: Mapping[int, set[Label]],
     check_interrupt: Callable[[], None],
+    reused_ranges: list[RowRange],
 ) -> bool:
-    """Like `StratumAccumulator.add_batch`. A `RefusalError` means that the files must be read."""
+    """Like `StratumAccumulator.add_batch`. A `RefusalError` means that the files must be read.
+
+    It appends to `reused_ranges` the sources whose merged rows had cached sums.
+    """
     basis, segment = accumulator.basis, selection.segment
     if (extended := accumulator.extend_design(labels)) is None:
         return False
@@ -55,8 +60,11 @@ def add_segment_strata(
     )
     if (is_common := selection.is_selected & ~has_other_labels).any():
         common = dataclasses.replace(selection, is_selected=is_common)
-        sum_rows = _load_slot_sums if keeps_slots else _sum_rows
-        accumulator.add_sums((), sum_rows(basis, common, check_interrupt))
+        if keeps_slots:
+            sums = _load_slot_sums(basis, common, check_interrupt, reused_ranges)
+        else:
+            sums = _sum_rows(basis, common, check_interrupt)
+        accumulator.add_sums((), sums)
     if has_other_labels.any():
         for batch, counts in iterate_merged_batches(segment, has_other_labels, names):
             check_interrupt()
@@ -80,7 +88,10 @@ def add_segment_strata(
 
 
 def _load_slot_sums(
-    basis: SumsBasis, selection: SegmentSelection, check_interrupt: Callable[[], None]
+    basis: SumsBasis,
+    selection: SegmentSelection,
+    check_interrupt: Callable[[], None],
+    reused_ranges: list[RowRange],
 ) -> Sums:
     """Return the sums of the merged rows without their claims, which late claims do not change."""
     roles = basis.design.roles
@@ -93,6 +104,8 @@ def _load_slot_sums(
         )
         if selection.slots_id:
             _SLOT_SUMS.put_value(key, sums)
+    else:
+        reused_ranges += selection.ranges
     return sums
 
 

@@ -36,6 +36,7 @@ from fewround.passes.stored_results import (
     BlockSource,
     ReadRows,
     is_worth_a_pass,
+    record_reused_ranges,
 )
 from fewround.passes.zone_rules import list_zone_rules
 from fewround.protocol.aggregate import (
@@ -47,6 +48,7 @@ from fewround.protocol.aggregate import (
     pack_result,
     unpack_result,
 )
+from fewround.protocol.datasets import RowRange
 from fewround.protocol.rows import MERGED_ID_PREFIX, RowSource
 from fewround.segments.format import SegmentHints
 
@@ -148,9 +150,13 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
         selections, others = split_rows(source, self.can_use_segment)
         if selections:
             with suppress(RefusalError):
-                entries = [self._read_segment(x, source.check_interrupt) for x in selections]
+                reused: list[RowRange] = []
+                entries = [
+                    self._read_segment(x, source.check_interrupt, reused) for x in selections
+                ]
                 entries += [self._read_rows(others, True)] if others.row_count else []
                 if all(x.is_complete for x in entries) and (merged := self.merge_entries(entries)):
+                    record_reused_ranges(reused)
                     return merged, True
                 # Another label or type is no error, and its files would have no sums either.
                 validation = merge_aggregates([item.validation for item in entries])
@@ -173,13 +179,16 @@ class StoredRoundRequest(BlockRequest[StoredRoundResult, BlockSums], frozen=True
         return _create_entry(pack_result(result), accumulator, is_complete)
 
     def _read_segment(
-        self, selection: SegmentSelection, check_interrupt: Callable[[], None]
+        self,
+        selection: SegmentSelection,
+        check_interrupt: Callable[[], None],
+        reused_ranges: list[RowRange],
     ) -> BlockSums:
         validation = self.validation.read_segments([selection], check_interrupt)
         labels = self._list_labels(unpack_result(validation, self.validation.create_result()))
         accumulator = StratumAccumulator(self.basis)
         is_complete = labels is not None and add_segment_strata(
-            accumulator, selection, labels, check_interrupt
+            accumulator, selection, labels, check_interrupt, reused_ranges
         )
         return structs.replace(_create_entry(validation, accumulator, is_complete), is_merged=True)
 
