@@ -132,6 +132,11 @@ def reserve_leader_cores(cluster, core_count):
                 os.sched_setaffinity(thread.id, cores)
 
 
+def print_failure(future):
+    if error := future.exception():
+        print(f"failed {error!r:.300}", flush=True)
+
+
 def run_load(load, arguments, executor):
     cluster, client = load.cluster, load.client
     reserve_leader_cores(cluster, arguments.leader_cores)
@@ -150,6 +155,8 @@ def run_load(load, arguments, executor):
         ],
         load.create_client(),
     )
+    for future in (queued, *large, *clients):
+        future.add_done_callback(print_failure)
     load.time_urgent_fits("queueing", queued.done)
     worker, end_time = (
         psutil.Process(cluster.worker_processes[-1].pid),

@@ -1,11 +1,14 @@
-"""Which workers keep a direct connection once a cluster needs relays."""
+"""How fast the port accepts, and which workers keep a direct connection beside relays."""
 
+import asyncio
 import socket
 from contextlib import ExitStack
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+import uvloop
 
+from fewround.cluster.ports import reserve_ports
 from fewround.coordinator.relays import listener
 from fewround.protocol.messages import CONNECT_PATH
 from tests.support.stores import run_in_event_loop
@@ -35,6 +38,24 @@ async def test_only_new_direct_connections_of_an_idle_coordinator_end(
         assert router._transfer_socket.call_count == 4
         assert sum(is_open(worker) for worker, _ in pairs[:3]) == expected_count
     assert coordinator.extend_reconnect_grace.called == (not expected_count)
+
+
+def test_burst_of_connections_takes_few_iterations_of_the_event_loop(monkeypatch):
+    async def accept_connections(stack):
+        (port,) = stack.enter_context(reserve_ports(1))
+        configuration = Mock(host="127.0.0.1", port=port, relay_count=0, certificate_file=None)
+        async with listener.open_listener(Mock(configuration=configuration), Mock(), Mock()):
+            for _ in range(100):
+                stack.enter_context(socket.create_connection(("127.0.0.1", port)))
+            for _ in range(20):
+                await asyncio.sleep(0)
+            for call in serve_socket.call_args_list:
+                call.args[-1].close()
+
+    monkeypatch.setattr(listener, "serve_socket", serve_socket := AsyncMock())
+    with ExitStack() as stack:
+        uvloop.run(accept_connections(stack))
+    assert serve_socket.call_count == 100
 
 
 def is_open(stream):

@@ -20,6 +20,7 @@ from fewround.resources import count_usable_cores
 from fewround.tls import WORKER_PROTOCOL_NAME, create_server_context
 
 _LISTEN_BACKLOG = 4096  # every worker reconnects at once after a restart
+_MAXIMUM_ACCEPTED_COUNT = 32  # in one iteration of the event loop; each needs a TLS handshake
 _DIRECT_WORKER_COUNT = 32  # so a small cluster starts no relay; see journal/relays.md
 _MAXIMUM_DEFAULT_RELAY_COUNT = 4
 _ARRIVAL_SECONDS = 5.0  # in which all workers connect to a coordinator that has started
@@ -39,6 +40,7 @@ class _Listener:
         context: ssl.SSLContext | None,
     ) -> None:
         self.tasks: set[asyncio.Task[None]] = set()
+        self.server_sockets: list[socket.socket] = []  # they do not block
         self._coordinator, self._check_worker = coordinator, check_worker
         self._runner, self._context = runner, context
         self._marker = (WORKER_PROTOCOL_NAME if context else f"GET {CONNECT_PATH}?").encode()
@@ -53,6 +55,13 @@ class _Listener:
 
     def accept_socket(self, accepted: socket.socket) -> None:
         self._start_task(self._route_socket(accepted))
+
+    def accept_pending_sockets(self) -> None:
+        """libuv accepts one in each iteration, so hundreds would wait long for a busy loop."""
+        for server_socket in self.server_sockets:
+            with suppress(OSError):  # usually, no further connection is pending
+                for _ in range(_MAXIMUM_ACCEPTED_COUNT - 1):
+                    self.accept_socket(server_socket.accept()[0])
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self.tasks.add(task := asyncio.create_task(coroutine))
@@ -114,6 +123,7 @@ class _SocketDetacher(asyncio.Protocol):
             descriptor = os.dup(transport.get_extra_info("socket").fileno())
             self._listener.accept_socket(socket.socket(fileno=descriptor))
         transport.abort()
+        self._listener.accept_pending_sockets()
 
 
 @asynccontextmanager
@@ -129,9 +139,12 @@ async def open_listener(
         backlog=_LISTEN_BACKLOG,
     )
     try:
+        listener.server_sockets += (each.dup() for each in server.sockets)
         yield
     finally:
         server.close()
+        while listener.server_sockets:
+            listener.server_sockets.pop().close()
         for task in listener.tasks:
             task.cancel()
 
