@@ -4,6 +4,7 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fewround.passes.row_hashes import HashRequest
 from fewround.protocol.hash_samples import HashSettings
@@ -103,3 +104,14 @@ async def test_large_delivery_or_a_restart_gets_no_early_task(tmp_path, monkeypa
         monkeypatch.setattr(early_hashes, "_MAXIMUM_CORE_ROW_COUNT", ROW_COUNT)
     worker.write_months([0], range(3 if cause == "share" else 2), claim_version=1)
     assert await scan_for_commit(worker) == 0
+
+
+@run_in_event_loop
+async def test_early_samples_outlast_a_restart_after_their_commit(tmp_path, monkeypatch):
+    worker, _ = await start_worker(tmp_path, monkeypatch)
+    restated, request = worker.write_months([0], [3], claim_version=1), create_request(worker)
+    await scan_for_commit(worker)
+    assert await hash_rows(worker, request, restated) == 0
+    await worker.restart_process()
+    task = worker.create_task(replace(request, reads_files=False), restated)
+    assert tuple(dict((await worker.samples.run_task(task)).aggregate.samples)) == tuple(restated)

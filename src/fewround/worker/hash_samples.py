@@ -45,6 +45,7 @@ class HashSampleService:
         self._tasks = tasks
         self._saved: dict[str, _SavedHashSamples | None] = {}  # by dataset
         self._locks = defaultdict[str, Lock](Lock)  # by dataset; a thread outlives a cancelled task
+        self._unwritten_datasets: set[str] = set()  # whose file lacks the samples of an early task
         self._early_planner = EarlyHashPlanner(scanner, tasks.segments)
         self._early_calls: dict[str, asyncio.Task[None]] = {}  # by dataset, while they run
         self._early_locks = defaultdict[str, asyncio.Lock](asyncio.Lock)  # held while they hash
@@ -89,6 +90,7 @@ class HashSampleService:
         samples = await asyncio.to_thread(self._find_samples, task, request)
         missing = self._sort_ranges(task.dataset, (x for x in task.ranges if x not in samples))
         reply = Contribution(task.token, task.index, 0, 0.0, Aggregate())
+        is_written = task.rank != EARLY_RANK  # the commit's own task then writes all samples
         if missing and request.reads_files:
             # A large delivery is hashed in several exchanges, and a fit reads all of it.
             segments = self._tasks.segments
@@ -100,9 +102,10 @@ class HashSampleService:
                 return computed
             reply = computed
             new = await asyncio.to_thread(_merge_by_range, missing, reply.aggregate.samples)
-            is_written = task.rank != EARLY_RANK  # the commit's own task then writes all samples
             await asyncio.to_thread(self._save_samples, task.dataset, request, new, is_written)
             samples |= new
+        elif samples and request.reads_files and task.dataset in self._unwritten_datasets:
+            await asyncio.to_thread(self._save_samples, task.dataset, request, {}, is_written)
         aggregate = replace(reply.aggregate, samples=list(samples.items()))
         return replace(reply, row_count=count_rows(task.ranges), aggregate=aggregate)
 
@@ -150,7 +153,9 @@ class HashSampleService:
                 if self._scanner.find_files(dataset, rows[0])
             }
             saved = self._saved[dataset] = _SavedHashSamples(settings, samples)
+            self._unwritten_datasets.add(dataset)
             if is_written:
+                self._unwritten_datasets.remove(dataset)
                 save = partial(save_cached_value, self._directory / dataset, HASH_FORMAT, saved)
                 access_state_file(partial(save, is_synced=False))
 
