@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pandas as pd
 import pytest
+from msgspec.structs import replace
 
 from fewround import RefusalError
 from fewround.expressions.nodes import create_column
@@ -123,6 +124,12 @@ def test_stated_beginning_holds_until_the_window_moves_on():
     for window in ([1, 12], [1, 12], [1, 2, 12], [2, 5, 12], [5, 12, 1], [12, 1, 2]):
         factor = create_factor("cycle=12, first=1", window, factor)
         assert list(factor.periods) == window
+
+
+def test_newly_stated_beginning_replaces_the_saved_one():
+    saved = replace(create_factor("cycle=12, first=8", [1, 8]), name="period(month, cycle=12)")
+    assert saved.periods == (8, 1)
+    assert create_factor("cycle=12, first=1", [1, 8], saved).periods == (1, 8)
 
 
 def test_window_with_two_orders_has_none():

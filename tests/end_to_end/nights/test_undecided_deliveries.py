@@ -106,6 +106,17 @@ def test_delivery_that_cancels_the_rate_change_of_a_held_one_stays_held(portfoli
     assert run_last_night(portfolio, 300_000) == "held"
 
 
+def test_model_that_outlasts_the_opening_of_a_hold_measures_each_delivery(portfolio):
+    portfolio.create_model("slow", "claims ~ s(age) + s(exposure)", max_rate_change=0.05)
+    portfolio.run_delivery("1", create_rows(1, 60_000))
+    rows, factors = create_rows(2, 40_000, rate=0.72), {"A": 2, "B": 1, "C": 0}
+    portfolio.commit_delivery("2", rows.assign(claims=rows.claims * rows.area.map(factors)))
+    results = portfolio.run_delivery("3", create_rows(3, 40_000, rate=0.48), exit_code=3)
+    assert results["slow"]["status"] == "held"
+    changes = portfolio.read_result("3", "slow")["changes"]
+    assert changes["delivery_rate_changes"]["3"] > 0.05
+
+
 def test_copy_of_held_rows_stays_held_after_the_removal_of_their_files(portfolio):
     publish_history(portfolio)
     portfolio.run_delivery("2", rows := create_rows(2, 1500, rate=0), exit_code=3)

@@ -107,6 +107,7 @@ def test_stored_total_is_not_the_cost_of_one_claim():
     ("response", "options"),
     [
         ("amount", {}),
+        ("amount", {"exposure": "years"}),
         ("minimum(amount, 900)", {"weights": "years"}),
         ("I(amount / value)", {}),
         ("amount", {"offset": f"log({RELATIVITY})"}),
@@ -119,6 +120,15 @@ def test_export_refuses_a_severity_of_a_stored_total(response, options):
             export(severity)
     with pytest.raises(RefusalError, match="may be the total of a row's claims"):
         frequency.get_rating_tables(severity=severity)
+
+
+def test_export_refuses_a_total_after_a_probability_and_a_count():
+    rows = ROWS.assign(is_renewed=1 * (ROWS.days > 100))
+    renewal = fewround.fit(rows, "is_renewed ~ cover", family="binomial")
+    counts = fit_frequency("claims", {})
+    assert renewal.render_sql(counts, fit_severity(*MEAN_COSTS[0]))
+    with pytest.raises(RefusalError, match="may be the total of a row's claims"):
+        renewal.render_sql(counts, fit_severity("amount", {}))
 
 
 def test_export_accepts_a_response_that_cannot_be_counted_twice():

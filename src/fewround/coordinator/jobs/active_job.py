@@ -36,6 +36,9 @@ class ActiveJob:
     commit_delay: Reason | None = None
     is_committing: bool = False
     commit: CommitOutcome | None = None
+    # Those of several new deliveries that had no hold when the program started. The result omits a
+    # later hold of them, so that a run repeats the fit, which then measures each of them alone.
+    unheld_deliveries: frozenset[str] = frozenset()
     # Of `JobService.start_early_job`: its snapshot, and its status once the store has it.
     candidate: tuple[Snapshot, asyncio.Future[JobStatus]] | None = None
 

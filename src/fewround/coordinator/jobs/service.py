@@ -293,7 +293,8 @@ class JobService:
             await self._deferred_comparisons.check_snapshot(status.dataset, status.snapshot)
             assert job.execution
             manifest = replace(result.manifest, submitter=status.submitter)
-            held = await self.lineage.list_held_deliveries(status.dataset, status.snapshot) or None
+            holds = await self.lineage.list_held_deliveries(status.dataset, status.snapshot)
+            held = [item for item in holds if item.delivery not in job.unheld_deliveries] or None
             result = replace(result, commit=job.commit, manifest=manifest, held_deliveries=held)
             schedule_preparation(self._repository, self._driver, status, job.execution)
             await job.retry_while_full(
@@ -353,6 +354,9 @@ class JobService:
             if status.model and new_blocks:
                 deliveries = await self.lineage.group_new_blocks(
                     status.dataset, previous.snapshot, snapshot.id
+                )
+                self.active[status.job_id].unheld_deliveries = frozenset(
+                    name for name, group in deliveries.items() if not group.is_held
                 )
         await repository.load_blocks(repository.datasets[status.dataset])
         members = repository.datasets[status.dataset].members

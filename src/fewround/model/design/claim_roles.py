@@ -145,7 +145,7 @@ def check_product_roles(frequency: Design, severity: Design) -> None:
             " the product would count it twice. Give it the claim count as its exposure instead."
         )
         raise _create_refusal(message, item)
-    is_per_claim = second.exposure or _has_stated_unit(severity, counts)
+    is_per_claim = (second.exposure and is_count) or _has_stated_unit(severity, counts)
     if item and _find_scaling_columns(item.expression) and not is_per_claim:
         problem = (
             f"The severity model's offset {item.name} may contain the observed claim count, which"

@@ -40,7 +40,7 @@ def bind_periods(
     else:
         formats = [12] if factor.expression.operator == "month" else find_automatic_formats(labels)
         factor = replace(factor, period_formats=tuple(formats))
-    earlier = (previous.periods or ()) if previous else ()
+    earlier = (previous.periods or ()) if previous and keeps_window(factor, previous, first) else ()
     factor = replace(factor, periods=earlier)  # from which `period_horizon` counts
     periods = select_periods(factor, factor.levels)
     formats = [key for key in factor.period_formats if None not in _locate(factor, key, periods)]
@@ -52,6 +52,11 @@ def bind_periods(
         orders = {tuple(label for label in earlier if is_unchanged and label in factor.levels)}
     remaining = tuple(formats) or factor.period_formats
     return replace(factor, periods=orders.pop(), period_formats=remaining)
+
+
+def keeps_window(factor: Factor, previous: Factor, first: Label) -> bool:
+    """Return False if `factor` states `first` in another term than that of `previous`."""
+    return first is None or factor.name == previous.name
 
 
 def check_unseen_periods(factor: Factor, labels: Sequence[Label]) -> None:

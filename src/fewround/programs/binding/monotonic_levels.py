@@ -12,7 +12,7 @@ from fewround.errors import RefusalError, abbreviate_names
 from fewround.expressions.nodes import list_columns
 from fewround.expressions.period_formats import find_automatic_formats
 from fewround.model.design.design import Design, Factor
-from fewround.model.design.periods import is_period, order_periods
+from fewround.model.design.periods import is_period, keeps_window, order_periods
 from fewround.model.formula.parser import Component
 from fewround.programs.binding.column_statistics import LabelSummary
 from fewround.programs.binding.column_types import find_unstored_orders
@@ -98,8 +98,9 @@ def _order_periods(
         return ()
     if component.period and set(labels) <= set(periods := factor.periods or ()):
         return [label for label in periods if label in labels]
-    earlier = (saved and saved.monotonic_levels) or ()
-    return order_periods(factor, formats[0], labels, earlier, component.first_period)
+    first = component.first_period
+    earlier = saved.monotonic_levels if saved and keeps_window(factor, saved, first) else None
+    return order_periods(factor, formats[0], labels, earlier or (), first)
 
 
 def _sort_labels(

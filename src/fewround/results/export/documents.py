@@ -122,6 +122,11 @@ def _create_tariffs(
 def _load_models(fits: Sequence[FitResult]) -> list[tuple[Design, FloatArray]]:
     """Each fit after the first is scored for one unit of exposure, as a severity is."""
     first, *others = map(load_model, fits)
+    frequency = first[0]
     for design, _ in others:
         check_product_roles(first[0], design)
+        if frequency is not first[0]:
+            check_product_roles(frequency, design)
+        if frequency.specification.family == "binomial":  # a later fit may predict the count
+            frequency = design
     return [first, *((replace(x, roles=replace(x.roles, exposure=None)), y) for x, y in others)]
