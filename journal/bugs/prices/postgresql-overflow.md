@@ -10,3 +10,5 @@
 - **Cost:** A query with a spline, a quotient and a product takes 0.48 to 0.61 s instead of 0.25 to 0.37 s for 2 million rows in DuckDB (CPU time of one thread, three runs each).
   A row gets `NULL` if an operand of a term's last product is beyond 10¹²⁰, or 10³⁶ with three operands.
 - **Test:** `test_overflow_affects_only_its_row`, with 576 pairs of extreme numbers in seven models.
+- **Regression:** An independent tester (a model) found that the guards made a query with 150 quotients exceed PostgreSQL's 1,664 columns, since it expands each `BETWEEN`.
+  A stage now has at most 1,000 references (`test_many_quotients_stay_within_the_column_limit`).

@@ -101,6 +101,14 @@ def test_drawn_model_agrees_with_predict(model, check_query):
     check_query(fit.render_sql(), table, fit.predict(rows))
 
 
+def test_many_quotients_stay_within_the_column_limit(check_query):
+    generator, names = np.random.default_rng(0), [f"x{index}" for index in range(111)]
+    rows = pa.table({name: generator.uniform(1, 2, 1000) for name in (*names, "y")})
+    terms = " + ".join(f"I({name} / x0)" for name in names[1:])
+    fit, quotes = fewround.fit(rows, f"y ~ {terms}", family="gamma"), rows.slice(0, 1)
+    check_query(fit.render_sql(), quotes, predict_each_row(fit, quotes), 1e-9)
+
+
 def test_wide_factors_agree_with_predict(check_query):
     frame = create_territory(20_000, 20, 300)
     formula = "claims ~ fuel + mrf(postcode, graph=grid, strength=20)"

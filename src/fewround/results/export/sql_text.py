@@ -13,8 +13,9 @@ INFINITY, NEGATIVE_INFINITY = f"CAST('Infinity' AS {DOUBLE})", f"CAST('-Infinity
 
 _MAXIMUM_CASE_COUNT = 64  # a CASE tests its keys in turn, so more keys become a hash join
 _MAXIMUM_VALUES_COUNT = 5_000
-# PostgreSQL allows a stage 1,664 columns, and as many references in the key of its cache.
-_MAXIMUM_STAGE_WIDTH = 1_500
+# PostgreSQL allows a stage 1,664 columns, and as many references in the key of its cache. It
+# expands each BETWEEN to two comparisons, which adds up to half as many references again.
+_MAXIMUM_STAGE_WIDTH = 1_000
 _MAXIMUM_SUM_LENGTH = 50  # DuckDB nests expressions at most 1,000 deep
 _QUOTED = re.compile(r"""'[^']*'|"[^"]*\"""")
 _PLAIN_LITERAL = re.compile(r"'[^|]+'|\(?[-+.e0-9]{1,30}\)?|TRUE")
