@@ -84,6 +84,19 @@ async def test_delayed_job_leaves_room_for_another_until_its_next_step():
     assert get_memory_account().used_bytes == int(0.7 * CAPACITY)
 
 
+@pytest.mark.xfail(strict=True, reason="Each delayed job keeps a quarter of its peak.")
+@run_in_event_loop
+async def test_two_delayed_jobs_leave_room_for_a_job_on_another_dataset():
+    byte_count = int(0.7 * CAPACITY)
+    for job_id in ("first", "second"):
+        driver = Mock(core=Mock(jobs={job_id: Mock(delay_reason="unreachable_blocks")}))
+        delayed = job_memory.JobMemory(driver, job_id, 0)
+        await delayed.reserve_bytes(byte_count)
+        await delayed.wait_for_exchange(asyncio.sleep(0))
+        assert delayed.reservation.byte_count < byte_count
+    assert request_bytes(byte_count).grant is None
+
+
 @run_in_event_loop
 async def test_stalled_transfer_loses_its_reservation(monkeypatch):
     monkeypatch.setattr(result_memory, "_TRANSFER_TIMEOUT_SECONDS", 0.01)
