@@ -59,6 +59,22 @@ async def test_waiting_writes_are_checked_only_once_enough_workers_have_replied(
     assert list_followers.call_count < 10
 
 
+def test_large_cluster_spreads_an_unawaited_decision_only_after_a_delay(monkeypatch):
+    clock = SimpleNamespace(monotonic=Mock(return_value=100.0))
+    monkeypatch.setattr(acknowledgements, "time", clock)
+    quorums, requests = {"all/": (Quorum(frozenset(WORKERS), 400),)}, {}
+    repository = Mock(get_records=lambda _: quorums, decision_revision=0)
+    service = Acknowledgements(repository, Mock(), lambda: set(WORKERS), requests.__setitem__)
+    for worker in WORKERS:
+        service.record_reply(worker, 0)
+    service._spread_decisions()
+    repository.decision_revision = 1
+    for now, expected_count in (100.1, 0), (103.0, 0), (103.5, 800):
+        clock.monotonic.return_value = now
+        service._spread_decisions()
+        assert len(requests) == expected_count
+
+
 @run_in_event_loop
 async def test_each_worker_gets_a_leader_state_that_keeps_changing(tmp_path):
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):

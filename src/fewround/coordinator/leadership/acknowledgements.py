@@ -125,8 +125,7 @@ class Acknowledgements:
         while True:
             await _wait_for_event(self._has_disconnection)
             if is_serving():
-                if time.monotonic() >= self._spreading_time:
-                    self._poll_revision(self._repository.decision_revision)
+                self._spread_decisions()
                 await self._advance_change()
 
     async def update_quorum(self) -> None:
@@ -177,6 +176,17 @@ class Acknowledgements:
                 return True
             return False
 
+    def _spread_decisions(self) -> None:
+        """A large cluster defers it, since the requests of a waiting caller cover earlier ones."""
+        if (revision := self._repository.decision_revision) <= self._confirmed_revision:
+            self._defer_spreading(len(self._saved_revisions))
+        elif time.monotonic() >= self._spreading_time:
+            self._poll_revision(revision)
+
+    def _defer_spreading(self, request_count: int) -> None:
+        delay = request_count / _UNAWAITED_REQUESTS_PER_SECOND
+        self._spreading_time = max(self._spreading_time, time.monotonic() + delay)
+
     def _get_saved_quorums(self) -> tuple[Quorum, ...] | None:
         return self._repository.get_records(QUORUM_PREFIX).get(_RECORD_NAME)
 
@@ -208,8 +218,7 @@ class Acknowledgements:
         store_revision, now = self._repository.store_revision, time.monotonic()
         if self._request.store_revision != store_revision:
             self._request = RevisionRequest(store_revision)
-        delay = len(workers) / _UNAWAITED_REQUESTS_PER_SECOND
-        self._spreading_time = max(self._spreading_time, now + delay)
+        self._defer_spreading(len(workers))
         for worker in workers:
             self._request_times[worker] = now
             self._send_message(worker, self._request)
