@@ -1,6 +1,7 @@
 """Replies without their blocks of zeros add up to what the dense ones do."""
 
 import math
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -58,3 +59,23 @@ def test_rounding_error_of_a_running_sum_does_not_grow_with_the_reply_count():
     for _ in range(count):
         total.add_sums(np.array([0.1]))
     assert abs(total.compute_total()[0] / math.fsum([0.1] * count) - 1) < 2**-53 * 16
+
+
+def test_replies_with_one_pattern_are_expanded_once_and_round_like_a_running_sum(monkeypatch):
+    generator, size = np.random.default_rng(0), 5003
+    is_kept = generator.random(size) < 0.1
+    replies = [
+        compact_aggregate(Aggregate(generator.normal(size=size) * is_kept)) for _ in range(300)
+    ]
+    expected = RunningSum(size)
+    for reply in replies:
+        expected.add_sums(reply.sums, reply.pattern)
+    find_blocks = Mock(return_value=replies[0].pattern.find_blocks())
+    monkeypatch.setattr(BlockPattern, "find_blocks", find_blocks)
+    assert merge_aggregates(replies).sums.tobytes() == expected.compute_total().tobytes()
+    assert find_blocks.call_count == 1
+
+
+def test_replies_whose_common_pattern_keeps_no_block_add_up_to_zeros():
+    reply = compact_aggregate(Aggregate(np.zeros(5003)))
+    assert np.array_equal(merge_aggregates([reply, reply]).sums, np.zeros(5003))

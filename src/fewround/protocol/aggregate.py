@@ -26,7 +26,7 @@ from fewround.errors import ReasonCode
 from fewround.limits import MAXIMUM_LABEL_BYTES
 from fewround.protocol.datasets import RowRange
 from fewround.protocol.hash_samples import HashSample
-from fewround.protocol.sparse_sums import BlockPattern, RunningSum, drop_zero_blocks
+from fewround.protocol.sparse_sums import BlockPattern, add_sparse_sums, drop_zero_blocks
 
 FloatArray = NDArray[np.float64]
 Label = bool | int | float | str | None
@@ -182,16 +182,14 @@ def merge_aggregates(aggregates: Sequence[Aggregate]) -> Aggregate:
     if merged.errors:
         return merged
     merged.samples = [sample for aggregate in aggregates for sample in aggregate.samples]
-    # Replies that have passed through a relay share most of their sets.
-    sets = {(name, id(x)): x for aggregate in aggregates for name, x in aggregate.labels.items()}
+    # Replies that have passed through a relay share most of their sets, or the whole dict.
+    mappings = {id(aggregate.labels): aggregate.labels for aggregate in aggregates}
+    sets = {(name, id(x)): x for mapping in mappings.values() for name, x in mapping.items()}
     for (name, _), labels in sets.items():
         merged.labels.setdefault(name, set()).update(labels)
     if patterns := [aggregate.pattern for aggregate in aggregates if aggregate.pattern]:
-        total = RunningSum(patterns[0].size)
-        for aggregate in aggregates:
-            if aggregate.sums.size:
-                total.add_sums(aggregate.sums, aggregate.pattern)
-        merged.sums = total.compute_total()
+        addends = [(x.sums, x.pattern) for x in aggregates if x.sums.size]
+        merged.sums = add_sparse_sums(patterns[0].size, addends)
     elif arrays := [aggregate.sums for aggregate in aggregates if aggregate.sums.size]:
         merged.sums = _add_pairwise(arrays)
     merged.maxima = list(map(max, zip(*(item.maxima for item in aggregates), strict=True)))

@@ -3,6 +3,8 @@
 Two levels of one factor share no row, so most of a wide model's information matrix is zero.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
@@ -91,6 +93,19 @@ class RunningSum:
         if level == len(self._totals):
             self._totals.append(np.zeros(BLOCK_LENGTH * _count_blocks(self._size)))
         return self._totals[level]
+
+
+def add_sparse_sums(
+    size: int, addends: Sequence[tuple[FloatArray, BlockPattern | None]]
+) -> FloatArray:
+    """Return the total of a `RunningSum`. Values with one common pattern are expanded only once."""
+    if addends and (common := addends[0][1]) and all(x == common for _, x in addends):
+        kept = add_sparse_sums(addends[0][0].size, [(values, None) for values, _ in addends])
+        addends = [(kept, common)]
+    total = RunningSum(size)
+    for values, pattern in addends:
+        total.add_sums(values, pattern)
+    return total.compute_total()
 
 
 def _count_blocks(size: int) -> int:

@@ -43,6 +43,12 @@ def test_equal_sets_are_decoded_once():
     assert len({id(reply.aggregate.labels["levels"]) for reply in replies}) == 1
 
 
+def test_replies_with_only_common_sets_share_one_dict():
+    relay = CommonLabels()
+    replies = [transfer_labels(relay, 0, {"levels": {"a", "b"}}) for _ in range(100)]
+    assert len({id(reply.aggregate.labels) for reply in replies}) == 1
+
+
 def test_equal_numbers_keep_their_type_and_sign():
     relay, values = CommonLabels(), [0, 0.0, -0.0, False, 0]
     replies = [transfer_labels(relay, 0, {"x": {value}}) for value in values]

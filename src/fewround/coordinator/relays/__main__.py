@@ -5,6 +5,7 @@ import itertools
 import socket
 from contextlib import suppress
 from functools import partial
+from typing import cast
 
 from aiohttp import web
 from msgspec import DecodeError, Raw
@@ -35,6 +36,7 @@ from fewround.coordinator.relays.records import (
     SubtotalReply,
     SubtotalRequest,
     UnusedSums,
+    ValidatedContribution,
     Verdict,
 )
 from fewround.coordinator.relays.shared_sums import MINIMUM_SHARED_BYTES, SumsWriter
@@ -136,7 +138,10 @@ class Relay:
                 return False
             reply.aggregate.sums = location  # type: ignore[assignment]  # decoded as an array
             byte_count = max(byte_count - sums.nbytes, 0)
-        record = DecodedReply(connection_id, reply, self._labels.remove_labels(reply), len(content))
+        labels = self._labels.remove_labels(reply)
+        record = DecodedReply(
+            connection_id, cast(ValidatedContribution, reply), labels, len(content)
+        )
         self.channel.send_record(record, byte_count, _BATCH_DELAY_SECONDS)
         return True
 

@@ -60,6 +60,7 @@ class CommonLabels:
 
 
 def restore_labels(aggregate: Aggregate, content: bytes) -> None:
-    """The restored sets belong to many replies, so they must not be changed."""
+    """The restored dict and its sets belong to many replies, so they must not be changed."""
     if content:
-        aggregate.labels = _decode_labels(content) | aggregate.labels
+        common = _decode_labels(content)
+        aggregate.labels = common | aggregate.labels if aggregate.labels else common

@@ -66,11 +66,18 @@ class SentTasks(_Record):
     byte_count: int  # as the workers receive them
 
 
+class ValidatedContribution(Contribution, frozen=True, tag=Contribution.__struct_config__.tag):
+    """It has the encoding of a `Contribution`, and only a relay's records are decoded as one."""
+
+    def __post_init__(self) -> None:
+        """The relay has checked the values."""
+
+
 class DecodedReply(_Record):
     """A valid reply, whose sums may be in the memory of `shared_sums`."""
 
     connection_id: int
-    reply: Contribution
+    reply: ValidatedContribution
     common_labels: bytes  # see `restore_labels`
     byte_count: int  # as the worker has sent it
 
