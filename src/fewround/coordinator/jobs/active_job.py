@@ -1,11 +1,10 @@
 """What the leader keeps in memory of a job until its status is final."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from typing import TypeVar
 
 from fewround.coordinator.access.quotas import JobUsage
+from fewround.coordinator.full_store import RetryingWriter
 from fewround.coordinator.jobs.execution import Execution
 from fewround.errors import Reason
 from fewround.protocol.api import (
@@ -13,17 +12,10 @@ from fewround.protocol.api import (
 )
 from fewround.protocol.commit import CommitOutcome
 from fewround.protocol.datasets import Snapshot
-from fewround.store.interface import (
-    StoreFullError,
-)
-
-_FULL_STORE_RETRY_SECONDS = 1.0
-
-_Value = TypeVar("_Value")
 
 
 @dataclass(slots=True)
-class ActiveJob:
+class ActiveJob(RetryingWriter):
     task: asyncio.Task[None]
     usage: JobUsage
     finished: asyncio.Event = field(default_factory=asyncio.Event)
@@ -32,7 +24,6 @@ class ActiveJob:
     age: float = 0.0  # see `JobOpened`
     scanned_workers: frozenset[str] | None = None  # see `JobOpened`
     execution: Execution | None = None
-    store_problem: Reason | None = None
     commit_delay: Reason | None = None
     is_committing: bool = False
     commit: CommitOutcome | None = None
@@ -42,13 +33,10 @@ class ActiveJob:
     # Of `JobService.start_early_job`: its snapshot, and its status once the store has it.
     candidate: tuple[Snapshot, asyncio.Future[JobStatus]] | None = None
 
-    async def retry_while_full(self, save: Callable[[], Awaitable[_Value]]) -> _Value:
-        """Return the value of `save`. While the store is full, the job shows as delayed."""
-        while True:
-            try:
-                value, self.store_problem = await save(), None
-                return value
-            except StoreFullError as error:
-                message = f"The result cannot be saved yet. {error}"
-                self.store_problem = Reason("limit_exceeded", message, True, ())
-                await asyncio.sleep(_FULL_STORE_RETRY_SECONDS)
+    @property
+    def store_problem(self) -> Reason | None:
+        """While the store is full, the job shows as delayed."""
+        if self.store_error is None:
+            return None
+        message = f"The result cannot be saved yet. {self.store_error}"
+        return Reason("limit_exceeded", message, True, ())

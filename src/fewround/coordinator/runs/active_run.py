@@ -2,23 +2,17 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from typing import TypeVar
 
 import structlog
 
+from fewround.coordinator.full_store import RetryingWriter
 from fewround.coordinator.models.decisions import FitPlan
 from fewround.protocol.api import FitSubmission, RefitSubmission
 from fewround.protocol.models import ModelResult, RunRecord
 from fewround.protocol.results import RefitChanges
-from fewround.store.interface import StoreFullError
-
-_FULL_STORE_RETRY_SECONDS = 1.0
 
 logger = structlog.get_logger()
-
-_Value = TypeVar("_Value")
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,7 +38,7 @@ class VerifiedFit:
 
 
 @dataclass(slots=True, eq=False)
-class ActiveRun:
+class ActiveRun(RetryingWriter):
     """Its dictionaries and sets are by model."""
 
     record: RunRecord
@@ -58,7 +52,6 @@ class ActiveRun:
     expired_results: dict[str, ModelResult] = field(default_factory=dict)  # of its delivery
     awaited_runs: dict[str, "ActiveRun"] = field(default_factory=dict)
     may_save: asyncio.Event = field(default_factory=asyncio.Event)
-    store_problem: str | None = None
     _changes: defaultdict[str, asyncio.Event] = field(
         default_factory=lambda: defaultdict(asyncio.Event)
     )
@@ -80,14 +73,11 @@ class ActiveRun:
             self.limited_models.discard(name)  # it has passed its limits
         self.report_change(name)
 
-    async def retry_while_full(self, save: Callable[[], Awaitable[_Value]]) -> _Value:
-        while True:
-            try:
-                value, self.store_problem = await save(), None
-                return value
-            except StoreFullError as error:
-                self.store_problem = f"The run waits for space in the store. {error}"
-                await asyncio.sleep(_FULL_STORE_RETRY_SECONDS)
+    @property
+    def store_problem(self) -> str | None:
+        if self.store_error is None:
+            return None
+        return f"The run waits for space in the store. {self.store_error}"
 
 
 def log_internal_error(model: str, error: Exception) -> str:
