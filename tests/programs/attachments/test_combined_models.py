@@ -154,7 +154,9 @@ def test_wide_fit_with_a_graph_is_a_component_and_a_frequency():
     assert len(outer.result.model.attachments) == 1
     severity = fewround.fit(rows, "I(age / 1) ~ fuel", family="gamma")
     frequency = fewround.fit(rows, "claims ~ age", exposure="exposure")
-    for first, second in ((inner, severity), (frequency, inner)):
+    formula = formula.replace("claims", "I(claims / 1)")
+    wide_severity = fewround.fit(rows, formula, graphs={"grid": list_grid_pairs(46)})
+    for first, second in ((inner, severity), (frequency, wide_severity)):
         assert first.get_rating_tables(severity=second).table.value_counts().iloc[0] == 46**2
 
 
