@@ -25,10 +25,9 @@ import msgspec
 from msgspec.structs import replace
 
 from fewround.cluster.etcd import QUOTA_BYTES
-from fewround.coordinator.catalog import render_result
 from fewround.coordinator.core.parts import Part
+from fewround.coordinator.jobs.job_results import JobResults
 from fewround.coordinator.manifests.assignments import LogHead
-from fewround.coordinator.manifests.block_lists import BlockLists
 from fewround.coordinator.manifests.compact import create_saved_result
 from fewround.protocol.api import DatasetCreation
 from fewround.protocol.commit import Change, CommitOutcome
@@ -201,11 +200,10 @@ async def read_full_result(store, job, timings):
         repository = await Repository.open(store)
     with timings.measure("load latest snapshot"):
         await repository.load_snapshot("claims", job.snapshot)
-    stored, contents = await repository.load_result(job.job_id), []
-    lists = BlockLists()
+    results, contents = JobResults(repository, None), []
     for label in ("full result", "full result again"):
         with timings.measure(label):
-            contents.append(await render_result(repository, job, stored, "full", lists))
+            contents.append(await results.load_result(job.job_id, "full"))
     stalls.cancel()
     assert contents[0] == contents[1]
     return contents[0]

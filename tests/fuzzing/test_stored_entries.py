@@ -5,8 +5,7 @@ import zipfile
 
 import pytest
 
-from fewround.coordinator.catalog import render_result
-from fewround.coordinator.manifests.block_lists import BlockLists
+from fewround.coordinator.jobs.job_results import JobResults
 from fewround.store import records
 from fewround.store.interface import StoreFormatError
 from fewround.store.repository import Repository
@@ -31,8 +30,8 @@ async def read_content(store, key, content):
         for name, dataset in repository.datasets.items()
         for snapshot in [await repository.load_snapshot(name, x) for x in dataset.snapshots]
     ]
-    stored, job = await repository.load_result(JOB_ID), repository.jobs[JOB_ID]
-    return await render_result(repository, job, stored, "full", BlockLists()), snapshots
+    await repository.load_result(JOB_ID)  # `JobResults` converts its `KeyError` to an API error
+    return await JobResults(repository, None).load_result(JOB_ID, "full"), snapshots
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from fewround.coordinator.errors import ApiError
-from fewround.coordinator.jobs import execution, job_lock, job_results, job_submissions, service
+from fewround.coordinator.job_lock import JobLock
+from fewround.coordinator.jobs import execution, job_results, job_submissions, service
 from fewround.coordinator.leadership.leader import Access
 from fewround.errors import RefusalError
 from fewround.protocol.messages import Registration
@@ -189,7 +190,7 @@ async def test_resumed_jobs_open_in_the_order_of_submission(tmp_path, monkeypatc
 
 @run_in_event_loop
 async def test_refits_precede_waiting_jobs_at_a_lock_without_starving_them():
-    lock, order, holder_count = job_lock.JobLock(), [], 0
+    lock, order, holder_count = JobLock(), [], 0
 
     async def hold_lock(kind, index):
         nonlocal holder_count
