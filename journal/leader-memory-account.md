@@ -60,12 +60,15 @@ It needs about ten idle cores. These runs had four, or ten shared ones, at load 
 
 - A relay's 292 MiB after an exchange were 134 in use and 127 freed, since its sums are below the allocator's threshold for a mapping. The 134 are 50 more than before the fit, probably in the buffers of its connections.
 - The first two runs stalled for over 1 s only around the save of a large result. Decoding it for its checksum holds the interpreter lock for about 0.5 s, and the loop was saturated.
-- With 1,000 jobs, sorting them in each tick takes 10 to 20% of the leader's loop. The emulated workers also ignore priorities when they reply, which slows the urgent fits.
+- The emulated workers ignore priorities when they reply, which slows the urgent fits.
+- These runs preceded the fixes of [the sort of a full queue](bugs/leader-memory/full-queue-sorted-in-each-tick.md), [the save of a large result](bugs/leader-memory/large-result-held-locks.md)
+  and [the acceptance of connections](bugs/leader-memory/connections-accepted-one-at-a-time.md). Their stall probe was a thread beside the 200 clients, so it may have overstated the stalls.
+- With those fixes, on four shared cores at a load average of 120, a fit on the idle cluster took 23 s. Two clients failed after 60 s without a response, and the run was stopped.
 - Two crossed factors of 2,000 parameters took 1.22 GiB on eight workers, and one factor 1.31. The crossed case was not run on 800.
 
 ## What is not charged
 
-- Queued submissions have their own quota of 1 GiB, by an estimate that is above their memory. A full quota beside a fit of 2,000 parameters can exceed 3 GiB.
+- The submissions that [queued jobs keep](bugs/leader-memory/queued-submissions-stayed-decoded.md). Their quota is 1 GiB, by an estimate that is above their memory.
 - One job, one request for documents and one transfer may each exceed the capacity at the same time.
 - A body without `Content-Length`, the errors of replies, commits, imports, and the saved fits that a model's registration or a run's refit loads. The last are decoded one at a time.
 - A large job on one dataset can wait for two delayed large jobs on another, until their timeouts.
