@@ -81,7 +81,7 @@ class Workers:
         async def scan_dataset(*_, **__):
             return inventories
 
-        registry = SimpleNamespace(list_known_workers=lambda: set(self.data))
+        registry = SimpleNamespace(list_known_workers=lambda: set(self.data), now=0.0)
         core = SimpleNamespace(registry=registry, get_locations=lambda _: locations)
         driver = SimpleNamespace(core=core, scan_dataset=scan_dataset)
         check = SubmissionCheck(self.dataset.open_repository(), driver)

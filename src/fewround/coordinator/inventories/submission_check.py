@@ -25,6 +25,7 @@ from fewround.store.repository import Repository
 
 _RECONNECTION_SECONDS = MAXIMUM_RECONNECT_SECONDS + 0.25
 _POLL_SECONDS = 0.02
+_CLOCK_POLL_SECONDS = 0.25
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,10 +58,7 @@ class SubmissionCheck:
                 refusal=await self._driver.shared.check_location(name, delay_timeout)
             )
         await self._wait_for_reconnections(set(dataset.members))
-        try:
-            async with asyncio.timeout(SILENT_SECONDS + delay_timeout):
-                scanned = await self._scan_dataset(name)
-        except TimeoutError:
+        if (scanned := await self._wait_for_scan(name, SILENT_SECONDS + delay_timeout)) is None:
             message = (
                 f"Workers are still listing and hashing the files of dataset {name!r}. Check their "
                 f"disks, or pass `--snapshot {dataset.latest_snapshot}` to fit without the check "
@@ -75,6 +73,17 @@ class SubmissionCheck:
         while result.inventories and result.snapshot_id != self._get_latest_snapshot(name):
             result = await self._check_inventories(name, result.inventories)
         return result
+
+    async def _wait_for_scan(self, name: str, timeout: float) -> dict[str, Inventory] | None:
+        """Return None after `timeout` on the core's clock, which omits this process's pauses."""
+        registry = self._driver.core.registry
+        scan, deadline = asyncio.create_task(self._scan_dataset(name)), registry.now + timeout
+        try:
+            while not scan.done() and registry.now <= deadline:
+                await asyncio.wait([scan], timeout=_CLOCK_POLL_SECONDS)
+            return scan.result() if scan.done() else None
+        finally:
+            scan.cancel()
 
     async def _scan_dataset(self, name: str) -> dict[str, Inventory]:
         """Return a scan that begins after this call. The calls during one scan share the next."""
