@@ -122,6 +122,25 @@ def test_union_of_labels_stops_growing_beyond_the_level_limit():
     assert len(result.summaries[0].levels) == MAXIMUM_WIDE_LEVEL_COUNT + 2
 
 
+@run_in_event_loop
+async def test_exchange_of_a_job_has_the_label_limits_of_its_request(tmp_path):
+    submission = replace(SUBMISSION, model=ModelSpecification(formula="y ~ C(a)"))
+    source = create_source(create_table(y=np.arange(100), a=np.arange(100) % 3))
+    async with run_leader(SqliteStore(tmp_path)) as (leader, connection):
+        job = await leader.jobs.submit_job(submission)
+        answer_scan(leader, connection, await connection.scans.get(), "a")
+        runs = leader.driver.core.jobs
+        while True:
+            await wait_until(lambda: runs[job.job_id].exchange)
+            exchange = runs[job.job_id].exchange
+            (task,) = (entry.task for entry in exchange.outstanding.values())
+            if isinstance(request := decode_request(task.request), type(LEVELS_REQUEST)):
+                break
+            reply = Contribution(task.token, task.index, 100, 0.0, compute_reply(request, source))
+            leader.handle_message(connection, reply, 0)
+    assert exchange.sums._label_limits == list_label_limits(request.create_result()) != {}
+
+
 def test_union_of_heavy_cells_stops_growing_where_the_search_is_repeated():
     parts = [set(range(x * 300_000, (x + 1) * 300_000)) for x in range(4)]
     template = LevelCounts(())

@@ -69,5 +69,5 @@ if NODE_MODULES & set(sys.orig_argv):
     apply_limits()
     log_loaded_checkpoints()
     log_merged_rows()
-elif "fewround.coordinator.relays" in sys.orig_argv:  # all sums pass through shared memory
-    importlib.import_module("fewround.coordinator.relays.shared_sums").MINIMUM_SHARED_BYTES = 1
+elif "fewround.coordinator.relays" in sys.orig_argv:  # only the smallest sums avoid shared memory
+    importlib.import_module("fewround.coordinator.relays.shared_sums").MINIMUM_SHARED_BYTES = 512

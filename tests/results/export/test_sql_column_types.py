@@ -213,6 +213,12 @@ def test_partly_composed_label_gets_no_fallback(check_query):
     check_query(fit.render_sql(), quotes, [*fit.predict(quotes)[:3], np.nan])
 
 
+def test_row_that_overflows_has_no_price_and_the_other_has_one(check_query):
+    fit = fewround.fit(pa.table({"x": [1.0, 2, 3], "y": [1, 2, 4]}), "y ~ I(x * x)")
+    quotes = pa.table({"x": [1.0, 1e200]})
+    check_query(fit.render_sql(), quotes, predict_each_row(fit, quotes))
+
+
 EXTREMES = [0, 5e-324, 1e-310, 1e-170, 1e-60, 1.5, 700, 1e60, 1e170, 1e300, 1.7e308, np.inf]
 
 
