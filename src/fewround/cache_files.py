@@ -5,9 +5,10 @@ the payload depends on. A file appears by renaming, so processes can share a dir
 is missing, torn, damaged or written with another `key` is a cache miss.
 """
 
+import errno
 import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -19,6 +20,8 @@ from fewround.files import TEMPORARY_NAME, replace_file, write_atomically
 
 HEADER_BYTES = 64  # a payload that is read into aligned memory starts at a cache line
 PRIVATE_DIRECTORY_MODE = 0o700
+# Errors of the process or the machine, which say nothing about a file.
+RESOURCE_ERROR_NUMBERS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 _MAGIC = b"fewround cache 1"
 _ABANDONED_SECONDS = 3600.0  # no writer still uses a temporary file of this age
 
@@ -34,13 +37,17 @@ def read_cache_file(
     path: str | Path,
     key: str,
     allocate_buffer: Callable[[int], memoryview] = lambda size: memoryview(bytearray(size)),
+    raised_numbers: Container[int | None] = (),
 ) -> memoryview | None:
+    """An `OSError` is a miss, unless its `errno` is in `raised_numbers`."""
     try:
         with open(path, "rb", buffering=0) as file:  # noqa: PTH123
             content = unread = allocate_buffer(os.fstat(file.fileno()).st_size)
             while unread and (byte_count := file.readinto(unread)):
                 unread = unread[byte_count:]
-    except OSError:
+    except OSError as error:
+        if error.errno in raised_numbers:
+            raise
         return None
     payload = content[HEADER_BYTES:]
     is_valid = not unread and content[:HEADER_BYTES] == _create_header(key, [payload])
@@ -61,8 +68,10 @@ def write_cache_file(
     return False
 
 
-def load_cached_value(path: Path, key: str, value_type: type[_Value]) -> _Value | None:
-    payload = read_cache_file(path, key)
+def load_cached_value(
+    path: Path, key: str, value_type: type[_Value], raised_numbers: Container[int | None] = ()
+) -> _Value | None:
+    payload = read_cache_file(path, key, raised_numbers=raised_numbers)
     with suppress(msgspec.DecodeError):  # `value_type` has changed, and `key` has not
         return None if payload is None else msgspec.msgpack.decode(payload, type=value_type)
     return None

@@ -17,6 +17,7 @@ import uvloop
 from structlog.typing import EventDict
 from threadpoolctl import threadpool_limits
 
+from fewround.file_writers import flush_file_writers
 from fewround.log_output import LogFile, PollingLogFile, ThreadedLogFile
 
 # Decoded messages create many short-lived containers and few cycles.
@@ -34,6 +35,7 @@ _Result = TypeVar("_Result")
 # its supervisor restarts it. A paused process uses none.
 _MAXIMUM_STALL_CPU_SECONDS = 120.0
 _WATCHDOG_INTERVAL_SECONDS = 0.5
+_MINIMUM_RETRY_SECONDS, _MAXIMUM_RETRY_SECONDS = 0.5, 60.0
 
 _tokens: list[str] = []  # the longest first, since one may contain another
 
@@ -62,6 +64,7 @@ def run_node(name: str, main: Coroutine[Any, Any, None], tokens: Iterable[str] =
     gc.freeze()
     gc.set_threshold(_ALLOCATIONS_PER_COLLECTION)
     uvloop.run(_run_until_signal(main))
+    flush_file_writers()
 
 
 def configure_logging(name: str, log_file: LogFile | None = None) -> None:
@@ -125,6 +128,32 @@ async def sleep_before_retry(seconds: float) -> None:
     if task and task.cancelling():
         raise asyncio.CancelledError
     await asyncio.sleep(seconds)
+
+
+async def log_errors(
+    name: str, run_work: Callable[[], Awaitable[object]], is_fatal: Callable[[Exception], bool]
+) -> bool:
+    """Return whether `run_work` has succeeded. Raise only an error that `is_fatal` accepts."""
+    try:
+        await run_work()
+    except Exception as error:
+        if ExceptionGroup(name, [error]).subgroup(is_fatal):
+            raise
+        structlog.get_logger().exception("background_work_failed", work=name)
+        return False
+    return True
+
+
+async def repeat_after_errors(
+    name: str,
+    run_work: Callable[[], Awaitable[object]],
+    is_fatal: Callable[[Exception], bool] = lambda _: False,
+) -> None:
+    """Call `run_work` until it returns, with exponential backoff after each error."""
+    seconds = _MINIMUM_RETRY_SECONDS
+    while not await log_errors(name, run_work, is_fatal):
+        await sleep_before_retry(seconds)
+        seconds = min(2 * seconds, _MAXIMUM_RETRY_SECONDS)
 
 
 def shield_operation(operation: Awaitable[_Result]) -> asyncio.Future[_Result]:

@@ -3,9 +3,9 @@
 import asyncio
 import os
 import shutil
+import subprocess
+import sys
 import threading
-from concurrent.futures import Future
-from functools import partial
 from itertools import chain, repeat
 from unittest.mock import AsyncMock, Mock
 
@@ -14,6 +14,7 @@ import pytest
 from msgspec import Raw
 from msgspec.structs import replace
 
+from fewround.coordinator.core.events import MessageReceived, RefuseJob
 from fewround.protocol.aggregate import Aggregate
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import Inventory
@@ -25,7 +26,7 @@ from fewround.protocol.messages import (
     Token,
     decode_worker_message,
 )
-from fewround.worker import first_scans, read_timeout
+from fewround.worker import disk_maintenance, first_scans, read_timeout
 from fewround.worker.attempts import TaskAttempts
 from fewround.worker.disk_maintenance import DiskMaintenance
 from fewround.worker.engine import CHILD_FAILURE_PREFIX
@@ -34,6 +35,8 @@ from fewround.worker.priority import CoreQueue
 from fewround.worker.retained_tasks import RetainedTasks
 from fewround.worker.session import Session, encode_message
 from tests.support.blocks import DATASET, DataDirectory
+from tests.support.core_scenarios import Scenario
+from tests.support.leaders import wait_until
 from tests.support.stores import run_in_event_loop
 
 TASK = Task(Token(1, "job", 0, ""), 0, (0, 0.0), "claims", (), Raw(encode_value("request")))
@@ -159,41 +162,50 @@ async def test_kill_between_exchanges_keeps_the_record_of_progress(tmp_path):
         assert reply is REPLY
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only a later exchange clears an end."
-)
 @run_in_event_loop
-async def test_kills_do_not_fail_a_job_that_progresses_within_one_exchange(tmp_path):
-    for index in range(3):
-        task = replace(TASK, index=index)
-        await interrupt_tasks(tmp_path / "file", "run_job_task", [task])
-        attempts = TaskAttempts(tmp_path / "file")
-        reply = await attempts.run_job_task(task, AsyncMock(return_value=REPLY))
-        attempts._writer.shutdown()
-        assert reply is REPLY
+async def test_kills_do_not_fail_a_job_within_one_exchange(tmp_path):
+    """The worker cannot tell them from a fatal task, so the job is refused and may be repeated."""
+    for _ in range(3):
+        await interrupt_tasks(tmp_path / "file", "run_job_task", [TASK])
+    attempts, run_task = TaskAttempts(tmp_path / "file"), AsyncMock(return_value=REPLY)
+    scenario = Scenario(only="abcd")
+    scenario.start_exchange()
+    for _ in range(3):
+        reply = await attempts.run_job_task(scenario.tasks["only"][-1], run_task)
+        scenario.handle_event(MessageReceived("only", reply))
+        scenario.advance_time(1.2)
+    (refusal,) = scenario.outputs
+    assert isinstance(refusal, RefuseJob) and refusal.reason.retryable
+    assert "ended 3 times" in refusal.reason.message and len(refusal.reason.terms) == 4
+    assert await attempts.run_job_task(OTHER_TASK, run_task) is REPLY
 
 
-class DeferredWrite(Future):
-    """A slow write, which the process's exit drops unless something has waited for it."""
+STOPPED_WORKER = """
+import asyncio, os, pathlib, signal, sys, time
+from fewround import node
+from fewround.protocol.messages import Task, Token
+from fewround.worker import attempts
 
-    def __init__(self, function, *arguments, **options):
-        super().__init__()
-        self.write_file = partial(function, *arguments, **options)
+def save_slowly(*arguments, save=attempts.save_cached_value, **options):
+    time.sleep(0.3)
+    save(*arguments, **options)
 
-    def add_done_callback(self, callback):
-        if not self.done():
-            self.set_result(self.write_file())
-        super().add_done_callback(callback)
+async def stop_during_task(_):
+    while not path.exists():
+        await asyncio.sleep(0.01)
+    os.kill(os.getpid(), signal.SIGTERM)
+    await asyncio.Event().wait()
+
+attempts.save_cached_value, path = save_slowly, pathlib.Path(sys.argv[1])
+task, counts = Task(Token(1, "job", 0, ""), 0, (0, 0.0), "", (), b""), attempts.TaskAttempts(path)
+node.run_node("worker", counts.run_job_task(task, stop_during_task))
+os._exit(0)
+"""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing waits for the last write.")
-@run_in_event_loop
-async def test_shutdown_with_a_slow_disk_counts_as_no_end(tmp_path):
-    attempts = TaskAttempts(tmp_path / "file")
-    attempts._writer = Mock(submit=DeferredWrite)
-    with pytest.raises(asyncio.CancelledError):
-        await attempts.run_job_task(TASK, AsyncMock(side_effect=asyncio.CancelledError))
-    assert not TaskAttempts(tmp_path / "file").has_ended(TASK)
+def test_shutdown_with_a_slow_disk_counts_as_no_end(tmp_path):
+    subprocess.run([sys.executable, "-c", STOPPED_WORKER, tmp_path / "x"], timeout=300, check=True)
+    assert not TaskAttempts(tmp_path / "x").has_ended(TASK)
 
 
 @run_in_event_loop
@@ -287,3 +299,15 @@ def test_hung_first_scan_delays_no_other_dataset_and_keeps_the_disk_cache(tmp_pa
     is_mounted.set()
     scans.result(60)
     assert maintenance._list_held_blocks(frozenset()) is not None
+
+
+@run_in_event_loop
+async def test_checks_of_the_disk_continue_after_an_error(monkeypatch):
+    monkeypatch.setattr(disk_maintenance, "_CHECK_SECONDS", 0.001)
+    store = Mock(shrink_to_quota=Mock(side_effect=chain([ValueError()], repeat(False))))
+    maintenance = DiskMaintenance(Mock(), store, Mock(catalog=Mock(records=[])), lambda: True)
+    maintenance._list_held_blocks = Mock(side_effect=chain([ValueError()], repeat(None)))
+    checks = asyncio.create_task(maintenance.run_checks())
+    mocks = store.shrink_to_quota, maintenance._list_held_blocks
+    await wait_until(lambda: checks.done() or all(mock.call_count > 1 for mock in mocks))
+    assert checks.cancel()

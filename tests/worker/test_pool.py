@@ -150,7 +150,7 @@ async def test_job_fails_alone_only_if_its_memory_ends_children(
         await check_answer(other_reply, data, task)
     assert len(fatal_tokens) == (3 if has_memory_growth else 5)
     if has_memory_growth:
-        assert "child process ended 3 times" in reply.message
+        assert "child process ended 3 times" in reply.message and reply.is_crash
     else:
         await check_answer(reply, data, task)
 

@@ -1,6 +1,7 @@
 """When a worker builds, uses, compacts and removes segments, on real files."""
 
 import asyncio
+import errno
 import os
 import random
 import signal
@@ -281,6 +282,23 @@ async def test_damaged_or_foreign_file_is_a_miss_when_it_is_read(
     expected_count = 0 if state == "resident" else count_rows(ranges)
     assert await worker.run_job(ranges) == expected_count
     assert path.exists() == (state == "resident")
+    assert await worker.run_job(ranges) == 0
+
+
+@pytest.mark.parametrize(
+    "function", ["fewround.worker.segments.cache.open_buffer", "fewround.cache_files.open"]
+)
+@run_in_event_loop
+async def test_lack_of_file_descriptors_removes_no_segment(create_worker, monkeypatch, function):
+    worker = create_worker()
+    await worker.run_job(ranges := await commit_months(worker))
+    directories = worker.list_segment_directories()
+    with monkeypatch.context() as patch:
+        open_file = Mock(side_effect=OSError(errno.EMFILE, "Too many open files"))
+        patch.setattr(function, open_file, raising=False)
+        await worker.restart_process()
+    assert open_file.called and worker.list_segment_directories() == directories
+    await worker.restart_process()
     assert await worker.run_job(ranges) == 0
 
 

@@ -18,6 +18,7 @@ STATUS_CODES = {
     "too_few_workers": 503,
     "store_full": 507,
 }
+LEADERSHIP_CODES = ("not_leader", "store_behind", "starting")  # the coordinator does not serve
 
 
 class ApiError(Exception):

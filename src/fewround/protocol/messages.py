@@ -272,6 +272,7 @@ class TaskFailure(_Message, frozen=True):
     index: int
     block_id: str | None  # the block that the worker cannot read; None for any other cause
     message: str
+    is_crash: bool = False  # processes have ended too often during the job, for an unknown cause
 
 
 class TaskRequest(_Message, frozen=True):

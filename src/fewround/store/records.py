@@ -88,6 +88,7 @@ class AttemptRecord(Struct, frozen=True, kw_only=True):
     ended_keys: dict[str, tuple[str, ...]] = {}  # by job id, its former leaders' `process_key`
     isolated_keys: dict[str, tuple[str, ...]] = {}  # those that ended while the job ran alone
     exchange_counts: dict[str, int] = {}  # by job id, the most exchanges that its log has had
+    task_progress: dict[str, tuple[int, float]] = {}  # by job id, `JobRun.task_progress` at a reset
     isolated_job_id: str = ""  # the job that runs alone now
     process_key: str = ""  # of the leader that wrote the record
     has_ended_cleanly: bool = False

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,6 +9,7 @@ import msgspec
 import structlog
 import xxhash
 
+from fewround.file_writers import create_file_writer
 from fewround.files import sync_directory, write_atomically
 from fewround.protocol.datasets import StoreRevision
 
@@ -50,7 +50,7 @@ class RevisionFile:
             logger.warning("revision_not_loaded", path=str(path), error=str(error))
         self._saved_revision = self.latest
         self._path = path
-        self._executor = ThreadPoolExecutor(1)  # finishes its queue before the process exits
+        self._executor = create_file_writer()
 
     def record_revision(self, store_revision: StoreRevision) -> bool:
         """Keep the latest revision. Return False if `store_revision` is an earlier leadership's."""

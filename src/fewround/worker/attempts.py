@@ -8,12 +8,13 @@ import asyncio
 import os
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from pathlib import Path
 
 import xxhash
 
 from fewround.cache_files import load_cached_value, save_cached_value
+from fewround.file_writers import create_file_writer
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import Contribution, Task, TaskFailure
 from fewround.worker.engine import ATTEMPT_COUNT, CHILD_FAILURE_PREFIX, IDLE_ATTEMPT_COUNT
@@ -37,7 +38,7 @@ class TaskAttempts:
         self._jobs = JobAttempts(
             self._end_counts, lambda: [os.getpid(), *list_child_ids()], self._save_counts
         )
-        self._writer = ThreadPoolExecutor(1)  # keeps the order of the writes
+        self._writer = create_file_writer()
         self._write: Future[object] = Future()
 
     async def run_job_task(self, task: Task, run_task: RunTask) -> Contribution | TaskFailure:
@@ -82,4 +83,4 @@ class TaskAttempts:
 
 def _create_failure(task: Task, end_count: int) -> TaskFailure:
     message = f"the worker ended {end_count} times during it; check its memory and log"
-    return TaskFailure(task.token, task.index, None, message)
+    return TaskFailure(task.token, task.index, None, message, is_crash=True)

@@ -9,6 +9,7 @@ from typing import NoReturn
 from fewround.blocks.caches.derived_store import DerivedStore
 from fewround.blocks.path_encoding import join_path
 from fewround.blocks.scanning.scanner import Scanner
+from fewround.node import repeat_after_errors
 from fewround.worker.segment_planner import SegmentPlanner
 
 _LISTING_SECONDS = 240.0  # with `ERASURE_DELAY_SECONDS`, it gives the manual's ten minutes
@@ -32,7 +33,10 @@ class DiskMaintenance:
 
     async def run_checks(self) -> None:
         """A hung data directory must not stop the checks of the quota."""
-        await asyncio.gather(self._enforce_quota(), self._follow_removals())
+        await asyncio.gather(
+            repeat_after_errors("disk_quota", self._enforce_quota),
+            repeat_after_errors("removed_files", self._follow_removals),
+        )
 
     async def _enforce_quota(self) -> NoReturn:
         while True:

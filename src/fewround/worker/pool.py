@@ -262,7 +262,7 @@ class EnginePool:
         message = (
             f"{CHILD_FAILURE_PREFIX} {attempt_count} times; check the worker's memory and its log"
         )
-        return TaskFailure(task.token, task.index, None, message)
+        return TaskFailure(task.token, task.index, None, message, is_crash=True)
 
     async def _call_child(self, index: int, task: Task) -> Contribution | TaskFailure:
         if self._children[index].channel.closed.is_set():

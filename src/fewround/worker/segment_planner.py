@@ -4,7 +4,6 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Iterator, Set
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -17,6 +16,7 @@ from msgspec.structs import replace
 from fewround.blocks.caches.derived_store import DerivedStore
 from fewround.blocks.scanning.scanner import Scanner
 from fewround.cache_files import load_cached_value, save_cached_value
+from fewround.file_writers import create_file_writer
 from fewround.lru import LruCache
 from fewround.passes.contract import BatchRequest, get_segment_hints
 from fewround.passes.pack_request import PackRequest
@@ -63,7 +63,7 @@ class SegmentPlanner:
         self.cache_row_count = cache_bytes // CACHED_BYTES_PER_ROW
         self._queue, self._scanner, self._store, self._path = queue, scanner, store, path
         self._datasets: dict[str, DatasetSegments] = {}
-        self._writer = ThreadPoolExecutor(1)  # keeps the order of the saved usages
+        self._writer = create_file_writer()
         self._job_ranges: dict[str, tuple[str, Ranges]] = {}  # by job id, with their dataset
         self._next_check_times: dict[str, float] = {}  # by dataset
         self._outdated_datasets: set[str] = set()

@@ -17,7 +17,7 @@ from fewround.blocks.reading.reader import BlockReader
 from fewround.children.supervisor import ChildProcess, fork_child
 from fewround.configuration import WorkerConfiguration
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
-from fewround.node import configure_allocator, run_node, sleep_before_retry
+from fewround.node import configure_allocator, repeat_after_errors, run_node, sleep_before_retry
 from fewround.passes.registry import PROTOCOL_VERSION
 from fewround.protocol.messages import CONNECT_PATH, MAXIMUM_RECONNECT_SECONDS, PING_SECONDS
 from fewround.resources import count_usable_cores, read_memory_limit
@@ -171,8 +171,8 @@ async def _serve_coordinators(
         set_token(configuration)
         await asyncio.gather(
             watch_token_file(token_file, set_token),
-            worker.shares.run_reports(),
-            worker.outputs.delete_ended_jobs(),
+            repeat_after_errors("share_reports", worker.shares.run_reports),
+            repeat_after_errors("staged_outputs", worker.outputs.delete_ended_jobs),
             *(
                 _maintain_connection(client, url.rstrip("/") + CONNECT_PATH, query, worker, health)
                 for url in configuration.coordinators

@@ -201,7 +201,6 @@ async def test_write_of_a_cancelled_caller_logs_its_line_once(tmp_path, monkeypa
     assert [line.kwargs["job_id"] for line in logger.info.call_args_list] == job_ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a saved exchange is progress")
 @run_in_event_loop
 async def test_job_whose_worker_reads_rows_under_each_leader_does_not_fail(tmp_path, monkeypatch):
     job_id = None
@@ -215,4 +214,20 @@ async def test_job_whose_worker_reads_rows_under_each_leader_does_not_fail(tmp_p
             await wait_until(lambda: leader.driver.core.jobs[job_id].exchange)  # noqa: B023
             progress = TaskProgress(job_id, 0, 0, seconds=index, row_count=10 * index)
             leader.handle_message(connection, Heartbeat((progress,)), 0)
-            await leader.jobs.save_progress()
+            await wait_until(lambda: len(leader.repository.attempts.ended_keys.get(job_id, ())) < 2)  # noqa: B023
+
+
+@run_in_event_loop
+async def test_job_whose_task_starts_again_under_each_leader_fails(tmp_path, monkeypatch):
+    """Only its first report as a suspect, under the third leader, counts as progress."""
+    async with run_new_process(tmp_path, monkeypatch) as leader:
+        job_id = (await leader.jobs.submit_job(SUBMISSION)).job_id
+    for index in range(6):
+        async with run_new_process(tmp_path, monkeypatch) as leader:
+            await wait_for_open_jobs(leader, 1)
+            progress = TaskProgress(job_id, 0, 0, seconds=5 + index / 10, row_count=0)
+            leader.driver.core.jobs[job_id].record_progress("worker", progress)
+            expected = {job_id: (0, 5.1)} if index else {}
+            await wait_until(lambda: leader.repository.attempts.task_progress == expected)  # noqa: B023
+    async with run_new_process(tmp_path, monkeypatch) as leader:
+        assert "ended 3 times" in (await leader.jobs.wait_for_job(job_id, 60)).error

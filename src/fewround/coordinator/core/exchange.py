@@ -65,6 +65,8 @@ class ExchangeRun:
         self.outstanding: dict[int, Assignment] = {}
         self.unreachable: list[RowRange] = []
         self.error: str | None = None  # set once a failing worker has rows that no other can take
+        self.is_crash = False  # of the failure that `error` describes
+        self._is_crash_by_worker: dict[str, bool] = {}  # of its last failure
         self.failure_messages: dict[str, str] = {}  # by worker
         self.excluded_workers: Set[str] = frozenset()  # see `JobOpened.list_excluded_workers`
         self.rows_per_second: dict[str, float] = {}
@@ -182,6 +184,7 @@ class ExchangeRun:
             if block_id := message.block_id:
                 self._failed_ranges[worker, block_id] = entry.part.find_ranges(block_id)
             self.failure_messages[worker] = message.message
+            self._is_crash_by_worker[worker] = message.is_crash
             self._failure_counts[worker] += message.block_id is None
             if self._failure_counts[worker] < _MAXIMUM_FAILURE_COUNT:
                 self._exclusions[worker, message.block_id] = self._registry.now + _RETRY_SECONDS
@@ -472,6 +475,7 @@ class ExchangeRun:
                 if (count := self._failure_counts[name]) >= _MAXIMUM_FAILURE_COUNT:
                     cause = self.failure_messages[name]
                     self.error = f"A task failed {count} times on {name}: {cause}"
+                    self.is_crash = self._is_crash_by_worker[name]
         return row_range, [name for name in eligible if name in ready]
 
     def _is_ready(self, worker: str) -> bool:

@@ -23,6 +23,7 @@ from fewround.coordinator.core.inventory_scan import InventoryScan
 from fewround.coordinator.core.planner import AssignmentPlan, AssignmentPlanner
 from fewround.coordinator.core.reasons import (
     count_description_lookups,
+    describe_crashes,
     describe_removed_blocks,
     describe_unreachable_rows,
     summarize_unreachable_rows,
@@ -74,6 +75,7 @@ class JobRun:
         self.delay_reason: Reason | None = None
         # Of other jobs that lack its rows. It keeps the job from starting and taking memory.
         self.shared_delay_reason: Reason | None = None
+        self.task_progress = 0, 0.0  # the highest exchange index, and its longest task's seconds
         self._scans = scans
         self._registry = registry
         self._locations = locations
@@ -140,6 +142,7 @@ class JobRun:
         return exchange.coverage.is_complete() or exchange.has_quorum()
 
     def record_progress(self, worker: str, progress: TaskProgress) -> None:
+        self.task_progress = max(self.task_progress, (progress.exchange_index, progress.seconds))
         if self.exchange:
             self.exchange.record_progress(worker, progress)
 
@@ -206,7 +209,10 @@ class JobRun:
             return []
         if self.exchange.coverage.is_complete() or self.exchange.has_quorum():
             return self._close_exchange(self.exchange)
-        return [FailJob(job_id, self.exchange.error)] if self.exchange.error else []
+        if (error := self.exchange.error) and self.exchange.is_crash:
+            reason = describe_crashes(self.job.snapshot, self.exchange.unreachable, error)
+            return [RefuseJob(job_id, reason)]
+        return [FailJob(job_id, error)] if error else []
 
     def lacks_holders(self) -> bool:
         """Return whether it is delayed for a cause that every job on its snapshot would meet."""

@@ -84,6 +84,16 @@ def describe_unreachable_rows(
     return create_reason("unreadable_block" if problems else "unreachable_blocks", message, paths)
 
 
+def describe_crashes(snapshot: Snapshot, ranges: Sequence[RowRange], error: str) -> Reason:
+    """A worker cannot tell whether the job or anything else has ended its process."""
+    paths = list_block_paths(snapshot, {block_id for block_id, _, _ in ranges})
+    message = (
+        f"{error}. No other worker can read {abbreviate_names(paths)}. If the worker ran out of "
+        "memory, give it more or use a smaller model. Otherwise submit the job again."
+    )
+    return create_reason("unreachable_blocks", message, paths)
+
+
 def describe_removed_blocks(snapshot: Snapshot, block_ids: Iterable[str]) -> Reason:
     paths = list_block_paths(snapshot, block_ids)
     message = (

@@ -2,7 +2,8 @@
 
 A job is a *suspect* once two leaders' processes have ended while it was unfinished. Suspects run
 one at a time, and the store names that one. Only it is charged if the process ends again.
-A job's counts return to zero whenever the store has more of its exchanges than ever before.
+A job's counts return to zero whenever the store has more of its exchanges than ever before,
+or a worker has computed a suspect's task for longer than at the last such reset.
 
 A successor cannot tell a crash from a pause or a partition. A former leader's process therefore
 counts as ended only until it leads again, and so at most once.
@@ -11,12 +12,13 @@ counts as ended only until it leads again, and so at most once.
 import asyncio
 import os
 import secrets
-from collections.abc import Callable, Collection, Coroutine
+from collections.abc import Callable, Collection, Coroutine, Mapping
 from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
 
+from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.errors import JobFailedError
 from fewround.protocol.api import FINAL_STATES, JobStatus
 from fewround.store.interface import StoreError, StoreFullError
@@ -27,6 +29,7 @@ _SUSPECT_END_COUNT = 2
 _MAXIMUM_ISOLATED_END_COUNT = 3
 _MAXIMUM_END_COUNT = _SUSPECT_END_COUNT + _MAXIMUM_ISOLATED_END_COUNT
 _POLL_SECONDS = 0.02
+_PROGRESS_SECONDS = 1.0  # so that a task that always starts again makes no progress
 _SHUTDOWN_TIMEOUT_SECONDS = 1.0
 _IMPORT_KEY = secrets.token_hex(8)  # forked coordinators share it, but not their process ids
 
@@ -64,6 +67,7 @@ class JobAttempts:
             ended_keys={x: update_keys(previous.ended_keys.get(x, ())) for x in job_ids},
             isolated_keys={x: keys for x, keys in isolated_keys.items() if keys},
             exchange_counts={key: count for key, count in counts.items() if key in job_ids},
+            task_progress={key: x for key, x in previous.task_progress.items() if key in job_ids},
             process_key=process_key if job_ids else "",
         )
         self._is_gated = bool(job_ids)
@@ -85,14 +89,19 @@ class JobAttempts:
         """Reset the job's counts if its log has never had `exchange_count` exchanges."""
         record = self._record
         if self.has_seen_crash(job_id) and exchange_count > record.exchange_counts.get(job_id, 0):
-            self._record = replace(
-                record,
-                ended_keys=record.ended_keys | {job_id: ()},
-                isolated_keys=record.isolated_keys | {job_id: ()},
-                exchange_counts=record.exchange_counts | {job_id: exchange_count},
-            )
+            counts = record.exchange_counts | {job_id: exchange_count}
+            self._reset_counts(job_id, exchange_counts=counts)
             if not self._is_gated:  # otherwise the scheduler saves it
                 await self._save_record()
+
+    def record_task_progress(self, runs: Mapping[str, JobRun]) -> None:
+        """A worker continues its task while the leaders change. The scheduler saves any reset."""
+        for job_id in runs.keys() & self._record.ended_keys.keys() if self._is_gated else ():
+            index, seconds = self._record.task_progress.get(job_id, (0, 0.0))
+            progress, minimum = runs[job_id].task_progress, (index, seconds + _PROGRESS_SECONDS)
+            if progress >= minimum and self._is_suspect(job_id):
+                task_progress = self._record.task_progress | {job_id: progress}
+                self._reset_counts(job_id, task_progress=task_progress)
 
     async def wait_for_turn(self, job: JobStatus) -> None:
         """Return when `job` may take its next step, or raise `JobFailedError`."""
@@ -133,6 +142,14 @@ class JobAttempts:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_POLL_SECONDS):
                     await self._has_new_waiter.wait()
+
+    def _reset_counts(self, job_id: str, **changes: Any) -> None:
+        self._record = replace(
+            self._record,
+            ended_keys=self._record.ended_keys | {job_id: ()},
+            isolated_keys=self._record.isolated_keys | {job_id: ()},
+            **changes,
+        )
 
     def _is_suspect(self, job_id: str) -> bool:
         end_count = len(self._record.ended_keys[job_id])

@@ -15,6 +15,7 @@ import structlog
 from msgspec.structs import replace
 
 from fewround import __version__
+from fewround.coordinator.background import log_errors
 from fewround.coordinator.commits.hashing.deferred import DeferredComparisons
 from fewround.coordinator.commits.steps import run_commit
 from fewround.coordinator.commits.uploads import Uploads
@@ -305,7 +306,7 @@ class Leader:
             self.driver.handle_event(SnapshotCommitted(snapshot))
 
         if not self._is_ended:
-            self._create_task(prepare_plan())
+            self._create_task(log_errors("plan", prepare_plan))
 
     def describe_cluster(self) -> ClusterStatus:
         core = self.driver.core
@@ -380,6 +381,7 @@ class Leader:
                 self._update_access()
             if self.is_serving:
                 self.shared.update_datasets()
+                self.jobs.attempts.record_task_progress(self.driver.core.jobs)
             self.broadcast_leader_state()
             self._log_slow_workers()
 
@@ -423,7 +425,8 @@ class Leader:
             return
         inventory = self.driver.core.get_locations(name).inventories.get(worker)
         if inventory and self.members.is_candidate(name, worker, inventory):
-            self._create_task(self.members.record_inventory(name, worker, inventory))
+            record_inventory = partial(self.members.record_inventory, name, worker, inventory)
+            self._create_task(log_errors("members", record_inventory))
 
     def _record_own_ranges(self, worker: str, report: OwnRanges) -> None:
         """Once this leader has assigned rows, a worker that connects knows no better."""

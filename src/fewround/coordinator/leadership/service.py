@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -17,6 +18,7 @@ from fewround.coordinator.access.tokens import (
     list_tokens,
     select_listed_tokens,
 )
+from fewround.coordinator.background import LEADERSHIP_ERRORS, repeat_after_errors
 from fewround.coordinator.connections.connection import WorkerConnection
 from fewround.coordinator.connections.rejected_workers import RejectedWorkers
 from fewround.coordinator.core.worker_registry import SILENT_SECONDS
@@ -39,8 +41,6 @@ from fewround.store.interface import (
     LeadershipLostError,
     Store,
     StoreFormatError,
-    StoreFullError,
-    StoreUnavailableError,
 )
 from fewround.store.repository import Repository
 from fewround.store.revision_file import REVISION_FILE_NAME, RevisionFile
@@ -187,7 +187,7 @@ class Coordinator:
         try:
             await self._wait_as_standby()
             await self._run_leadership(await self._caches.open_repository(self._store))
-        except* (LeadershipLostError, StoreUnavailableError, StoreFullError) as errors:
+        except* LEADERSHIP_ERRORS as errors:
             logger.warning("leadership_ended", error=repr(errors.exceptions[0]))
 
     async def _wait_as_standby(self) -> None:
@@ -197,7 +197,7 @@ class Coordinator:
             if self.configuration.etcd_endpoints:
                 following = [
                     tasks.create_task(_log_failure(self._caches.follow_store(self._store))),
-                    tasks.create_task(_log_failure(self._caches.update_checkpoints(self.is_idle))),
+                    tasks.create_task(_repeat_loop(self._update_checkpoints)),
                     tasks.create_task(observe_terms(self._store, self._live_terms)),
                 ]
             await self._store.acquire_leadership(
@@ -205,6 +205,9 @@ class Coordinator:
             )
             for task in following:
                 task.cancel()
+
+    async def _update_checkpoints(self) -> NoReturn:
+        await self._caches.update_checkpoints(self.is_idle)
 
     async def _prepare_datasets(self, leader: Leader) -> None:
         """Do what the first commit and job would, unless one of them has come first."""
@@ -257,11 +260,12 @@ class Coordinator:
                 if self.configuration.etcd_endpoints:
                     tasks.create_task(self._handover.offer_leadership(leader.list_members))
                 tasks.create_task(_log_failure(self._prepare_datasets(leader)))
-                tasks.create_task(_log_failure(write_checkpoints(leader)))
-                tasks.create_task(_log_failure(self._caches.update_checkpoints(self.is_idle)))
-                tasks.create_task(_keep_checking_replicas(leader))
+                tasks.create_task(_repeat_loop(partial(write_checkpoints, leader)))
+                tasks.create_task(_repeat_loop(self._update_checkpoints))
+                tasks.create_task(_repeat_loop(partial(check_replicas, leader)))
                 if days := self.configuration.retention_days:
-                    tasks.create_task(expire_jobs(leader, days))
+                    expiry = partial(expire_jobs, leader, days)
+                    tasks.create_task(repeat_after_errors("job_expiry", expiry))
                 self.leader = leader
                 await leader.run()
         except asyncio.CancelledError:
@@ -292,9 +296,10 @@ class Coordinator:
             self.leader.drop_connection(connection)
 
 
-async def _keep_checking_replicas(leader: Leader) -> NoReturn:
+async def _repeat_loop(run_loop: Callable[[], Awaitable[NoReturn]]) -> NoReturn:
+    """`run_loop` must begin with a sleep."""
     while True:
-        await _log_failure(check_replicas(leader))
+        await _log_failure(run_loop())
 
 
 async def _log_failure(preparation: Awaitable[None]) -> None:

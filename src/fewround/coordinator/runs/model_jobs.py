@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fewround.coordinator.access.tokens import Submitter
-from fewround.coordinator.errors import ApiError
+from fewround.coordinator.errors import LEADERSHIP_CODES, ApiError
 from fewround.coordinator.foreground import run_in_foreground
 from fewround.coordinator.jobs.service import JobService
 from fewround.coordinator.models import decisions, records
@@ -28,7 +28,6 @@ from fewround.store.interface import LeadershipLostError, StoreUnavailableError
 from fewround.store.repository import Repository
 
 _DELAY_CHECK_SECONDS = 0.25
-_LEADERSHIP_CODES = ("not_leader", "store_behind", "starting")
 
 
 class ModelJobs:
@@ -80,7 +79,7 @@ class ModelJobs:
         except (LeadershipLostError, StoreUnavailableError):
             raise
         except ApiError as error:
-            if error.code in _LEADERSHIP_CODES:
+            if error.code in LEADERSHIP_CODES:
                 raise
             fields = {"message": str(error), "is_transient": error.code == "too_many_jobs"}
         except Exception as error:

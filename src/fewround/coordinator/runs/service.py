@@ -15,6 +15,7 @@ import structlog
 from msgspec.structs import replace
 
 from fewround.coordinator.access.tokens import Submitter
+from fewround.coordinator.background import log_errors, repeat_after_errors
 from fewround.coordinator.commits.steps import report_outcome
 from fewround.coordinator.commits.transaction import load_committed_outcome
 from fewround.coordinator.errors import ApiError
@@ -320,10 +321,10 @@ class RunService:
                 for name in names:
                     tasks.create_task(self._model_jobs.fit_model(run, name))
                 reporter = tasks.create_task(self._model_jobs.report_delays(run))
-                await self._publisher.save_results(run)
+                await repeat_after_errors("run", partial(self._publisher.save_results, run))
                 reporter.cancel()
             del self._active[run.record.run_id]
-            await self.expire_results(names)
+            await log_errors("result_expiry", partial(self.expire_results, names))
         except* ApiError:  # the leadership has ended, and the next leader resumes the run
             pass
         finally:

@@ -150,6 +150,9 @@ class Distributor:
         return UnreachableRows(None) if is_busy or not self.is_current else None
 
     async def run(self) -> NoReturn:
+        """After an error, another call repeats an interrupted scan, and plans all sources."""
+        self._planned_setting = None
+        self._needs_scan, self._is_scanning = self._needs_scan or self._is_scanning, False
         async with asyncio.TaskGroup() as tasks:
             while True:
                 self._changed.clear()

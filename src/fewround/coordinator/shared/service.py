@@ -8,6 +8,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from fewround.coordinator.background import repeat_after_errors
 from fewround.coordinator.core.events import JobOpened
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.shared.distributor import Distributor
@@ -78,7 +79,7 @@ class SharedDatasets:
             distributor = Distributor(name, self._repository, self._driver, self.workers)
             self._distributors[name] = (
                 distributor,
-                self._create_task(distributor.run()),
+                self._create_task(repeat_after_errors("distributor", distributor.run)),
                 shared[name],
             )
 

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from fewround.blocks.caches.derived_store import DerivedStore, compute_code_version
 from fewround.blocks.reading.reader import BlockReader
-from fewround.cache_files import load_cached_value, save_cached_value
+from fewround.cache_files import RESOURCE_ERROR_NUMBERS, load_cached_value, save_cached_value
 from fewround.columns.memory import POOL
 from fewround.passes.pack_request import PackRequest
 from fewround.protocol.messages import RowRange
@@ -86,12 +86,13 @@ class SegmentCache(MemoryAccount):
         records = {}
         for name in self.store.list_segments():
             path = self.store.get_segment_path(name) / _RECORD_NAME
-            if record := self._records.get(name) or load_cached_value(
-                path, _get_record_key(name), SegmentRecord
-            ):
-                records[name] = record
-            else:
-                self.store.remove_segment(name)
+            with suppress(OSError):  # a later call lists it
+                if record := self._records.get(name) or load_cached_value(
+                    path, _get_record_key(name), SegmentRecord, RESOURCE_ERROR_NUMBERS
+                ):
+                    records[name] = record
+                else:
+                    self.store.remove_segment(name)
         self._records = records
         for key, item in list(self._open.items()):
             if not (item.record.is_in_memory or key in records):
@@ -108,7 +109,7 @@ class SegmentCache(MemoryAccount):
     def open_segment(
         self, record: SegmentRecord, guard: DiskGuard, is_borrowed: bool
     ) -> OpenSegment | None:
-        """Return None, and remove the segment, if it is damaged.
+        """Return None if the segment cannot be opened, and remove it if it is damaged.
 
         One whose rows `is_borrowed` from another worker stays a replica, on disk and in memory.
         """
@@ -131,8 +132,9 @@ class SegmentCache(MemoryAccount):
                     with guard():
                         content = open_buffer(self.store.get_segment_path(record.id) / name, buffer)
                     file = BufferFile(content, buffer, not files, self._remove_damaged_segments)
-            except (OSError, BufferDamagedError):
-                self._remove_damaged_segment(record.id)
+            except (OSError, BufferDamagedError) as error:
+                if not (isinstance(error, OSError) and error.errno in RESOURCE_ERROR_NUMBERS):
+                    self._remove_damaged_segment(record.id)
                 return None
             files.append(file)
         return OpenSegment(replace(record, core_index=None), files, _create_segment(*files))
