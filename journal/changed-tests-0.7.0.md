@@ -172,3 +172,34 @@ Expected failures that now pass:
 
 - `coordinator/inventories/test_unmounted_directories.py` passes the answered scans to `RemovalCheck`, which no longer records them itself. No expectation changed.
 - `history/small_limits` also lets relays pass all sums through shared memory.
+
+## Kills and clean stops
+
+No second developer has checked these three changes.
+
+- `test_kills_do_not_fail_a_job_that_progresses_within_one_exchange` was an expected failure that assumed another fix, in which a finished task clears the count. `test_kills_do_not_fail_a_job_within_one_exchange`
+  replaces it. It passes the worker's replies to the leader's core, and requires a retryable refusal, even without any progress between the kills.
+- `test_shutdown_with_a_slow_disk_counts_as_no_end` lost its mark. It now stops a real process with SIGTERM and `os._exit`, instead of imitating that with a stub.
+- `test_job_whose_worker_reads_rows_under_each_leader_does_not_fail` lost its mark. It waits for the leader's own write, instead of calling `save_progress`, which a killed leader would not.
+
+## Check of the changes for speed and for the open bugs
+
+A developer (a model) who wrote none of them read every changed or removed line of an existing test from commit 0704d53a to a0a3379d. No fault test had its seed, timing or count of faults changed.
+Three tests checked less than their rules require, and are restored:
+
+- `test_overflow_affects_only_its_row` did not include its former case, although the entry above says so. It exempts every row with `x` beyond 1e140 that `predict` refuses, so the query could have priced 1e200.
+  The former body is back as `test_row_that_overflows_has_no_price_and_the_other_has_one`, and passes.
+- `history/small_limits` sent all of the relays' sums through shared memory, so no fault test still sent them through the channel, as a real relay does with small ones. Its threshold is now 512 bytes.
+- `test_union_of_labels_stops_growing_beyond_the_level_limit` supplies the limits itself, so nothing failed if a job's exchange lacked them. `test_exchange_of_a_job_has_the_label_limits_of_its_request` covers that.
+
+The others are as strict as their rules allow:
+
+- The other three rewritten tests of `memory/test_leader_memory.py` are stricter, or equal with another constant: one matrix at a time instead of three jobs, and no load instead of under 120.
+- `test_timely_night_follows_manual_commits` follows a changed rule, which refuses a night that 0.6.0 accepted and has an upgrade step in the changelog. It requires the refusal, its remedy and the same snapshot as before.
+- The history's check of `too_few_workers`, `test_durability.py`, `test_quorums.py` and the simulation's checks of scans, causes, packing and fencing are stricter.
+
+These changed without an entry, and are no weaker:
+
+- `manifests/test_manifests.py`, `test_exchange_log.py`, `test_job_lock.py`, `test_hold_histories.py` and `support/repeats.py` follow moved code or changed arguments.
+- `test_stragglers.py`, `test_relays.py`, `test_commit_plan.py` and `test_period_formats.py` gave a helper a further argument for a new test.
+- Expected failures of `test_writer_metadata.py`, `test_freezing.py` and `test_strength_search.py` only lost their marks. `test_uncentred_slopes_of_a_parent_fit_with_many_claims` also has more cases and assertions.

@@ -13,6 +13,6 @@
 - **Later fix** (`unrelated_kills_fail_wide_job`): The limit is now a core's documented allowance of 200 MiB. A task that
   fills the column cache by more than that is still charged.
 - **A kill between two exchanges** lost the record that the first was answered, so the ends before it stayed. It is now saved.
-- **Open:** Three kills within one exchange. If they interrupt one task, the worker's records equal those of a task that
+- **Three kills within one exchange** now [refuse the job](three-kills-fail-job.md) instead of failing it. If they interrupt one task, the worker's records equal those of a task that
   ends its process. Clearing ends after any other successful task was rejected by reasoning: a fatal task can destroy
   that task's unsent reply each time, so both would repeat without limit.
