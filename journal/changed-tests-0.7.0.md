@@ -203,3 +203,7 @@ These changed without an entry, and are no weaker:
 - `manifests/test_manifests.py`, `test_exchange_log.py`, `test_job_lock.py`, `test_hold_histories.py` and `support/repeats.py` follow moved code or changed arguments.
 - `test_stragglers.py`, `test_relays.py`, `test_commit_plan.py` and `test_period_formats.py` gave a helper a further argument for a new test.
 - Expected failures of `test_writer_metadata.py`, `test_freezing.py` and `test_strength_search.py` only lost their marks. `test_uncentred_slopes_of_a_parent_fit_with_many_claims` also has more cases and assertions.
+
+## Moved functions
+
+- `fuzzing/test_stored_entries.py` gets the full result from `JobResults`, since `render_result` is gone, and `coordinator/jobs/test_races.py` imports `JobLock` from its new module. No expectation changed.
