@@ -345,3 +345,15 @@ def test_laplace_term_follows_the_strengths(seed, predictor, error):
     assert np.log(np.asarray(prices)[rows.value.argmax()]) == pytest.approx(
         predictor, abs=0.05 * error
     )
+
+
+def test_slowly_changing_strength_is_not_a_stall():
+    """The log strength of `s(a)` changes by about 0.01 in each of 8 consecutive rounds."""
+    generator, row_count = np.random.default_rng(1159), 150
+    rows = pd.DataFrame({"a": generator.lognormal(0, 1, row_count)})
+    rows["b"], rows["c"] = generator.random(row_count), generator.normal(0, 1, row_count)
+    rows["unused"] = generator.integers(0, 10, row_count)
+    rows["y"] = generator.gamma(0.5, np.exp(np.sin(4 * rows.b) * 0.7 + 0.3 * np.log(rows.a)))
+    fit = fewround.fit(rows, "y ~ s(a) + s(b) + s(c)", family="gamma")
+    # The score of the unpenalized intercept is zero at the estimate.
+    assert (rows.y / np.asarray(fit.predict(rows))).mean() == pytest.approx(1, abs=1e-3)

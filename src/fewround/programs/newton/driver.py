@@ -129,6 +129,8 @@ class SumsSource(StepSource[IterationType, NewtonStep]):
 
     def record_progress(self, iteration: IterationType, step: NewtonStep) -> None:
         iteration.stalled_count = iteration.stalled_count + 1 if _is_stalled(step) else 0
+        if step.has_smooth_strength_change:  # that change alone can exceed the stop rule's bounds
+            iteration.stalled_count = min(iteration.stalled_count, _STALLED_ROUND_LIMIT - 1)
         iteration.needs_precision |= _is_limited_by_rounding(step, iteration.stalled_count)
 
 

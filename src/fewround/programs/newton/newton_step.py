@@ -21,6 +21,7 @@ from fewround.programs.newton.rounding import bound_rounding
 from fewround.programs.newton.steps import adjust_penalized_step, adjust_step, shorten_step
 from fewround.programs.newton.strengths import (
     are_strengths_stationary,
+    detect_smooth_strength_change,
     record_strength_changes,
     solve_with_strengths,
 )
@@ -42,6 +43,7 @@ class NewtonStep:
     certificate: Certificate | None = None
     penalized: PenalizedStep | None = None
     has_stationary_strengths: bool = True  # False if the next round may estimate other ones
+    has_smooth_strength_change: bool = False  # possibly within the tolerance of stationarity
 
     @property
     def estimate(self) -> FloatArray:
@@ -154,7 +156,10 @@ def _compute_penalized_step(objective: Objective, penalty: Penalty, sums: RoundS
     is_stationary = are_strengths_stationary(
         penalty, step, objective.bound_change(step.independent_step)
     )
-    return NewtonStep(objective, sums, step.step, decomposition, certificate, step, is_stationary)
+    has_change = detect_smooth_strength_change(penalty, step.penalty)
+    return NewtonStep(
+        objective, sums, step.step, decomposition, certificate, step, is_stationary, has_change
+    )
 
 
 def certify_with_row_extremes(objective: Objective, step: NewtonStep) -> Steps[NewtonStep]:

@@ -88,6 +88,14 @@ def record_strength_changes(previous: Penalty, penalty: Penalty) -> Penalty:
     return replace(penalty, groups=tuple(groups))
 
 
+def detect_smooth_strength_change(previous: Penalty, penalty: Penalty) -> bool:
+    """Return whether a smooth term's log strength has changed by over `_STATIONARY_LOG_CHANGE`."""
+    return any(
+        new.is_smooth and abs(math.log(new.strength / old.strength)) > _STATIONARY_LOG_CHANGE
+        for old, new in zip(previous.groups, penalty.groups, strict=True)
+    )
+
+
 def are_strengths_stationary(previous: Penalty, step: PenalizedStep, weight_change: float) -> bool:
     """Return whether sums at the end of `step` would give its strengths again.
 
