@@ -347,13 +347,26 @@ def test_laplace_term_follows_the_strengths(seed, predictor, error):
     )
 
 
-def test_slowly_changing_strength_is_not_a_stall():
-    """The log strength of `s(a)` changes by about 0.01 in each of 8 consecutive rounds."""
-    generator, row_count = np.random.default_rng(1159), 150
+def create_small_gamma_rows(seed, row_count=150):
+    generator = np.random.default_rng(seed)
     rows = pd.DataFrame({"a": generator.lognormal(0, 1, row_count)})
     rows["b"], rows["c"] = generator.random(row_count), generator.normal(0, 1, row_count)
     rows["unused"] = generator.integers(0, 10, row_count)
     rows["y"] = generator.gamma(0.5, np.exp(np.sin(4 * rows.b) * 0.7 + 0.3 * np.log(rows.a)))
+    return rows
+
+
+def test_slowly_changing_strength_is_not_a_stall():
+    """The log strength of `s(a)` changes by about 0.01 in each of 8 consecutive rounds."""
+    rows = create_small_gamma_rows(1159)
     fit = fewround.fit(rows, "y ~ s(a) + s(b) + s(c)", family="gamma")
     # The score of the unpenalized intercept is zero at the estimate.
+    assert (rows.y / np.asarray(fit.predict(rows))).mean() == pytest.approx(1, abs=1e-3)
+
+
+def test_limit_on_a_strength_change_grows_after_many_limited_rounds(monkeypatch):
+    """Reversals reduce the limit to 0.06, while the log strength of `s(a)` must still rise by 8."""
+    monkeypatch.setattr("fewround.programs.newton.rounds.MAXIMUM_ROUND_COUNT", 120)
+    rows = create_small_gamma_rows(1008)
+    fit = fewround.fit(rows, "y ~ s(a) + s(b) + s(c)", family="gamma")
     assert (rows.y / np.asarray(fit.predict(rows))).mean() == pytest.approx(1, abs=1e-3)

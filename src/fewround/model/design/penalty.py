@@ -50,6 +50,7 @@ class PenaltyGroup:
     # Of an estimated strength: the last round's change of its logarithm, and the next one's limit.
     log_change: float = 0.0
     log_change_limit: float = math.inf
+    limited_round_count: int = 0  # in which the change reached its limit without a reversal
 
 
 @dataclass(frozen=True)

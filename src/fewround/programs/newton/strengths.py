@@ -20,6 +20,9 @@ _STATIONARY_SMOOTH_LOG_CHANGE = 2e-2
 # The active coordinates and the dispersion depend on the strengths, and the reverse.
 _ALTERNATION_LIMIT = 20
 _FIRST_LOG_CHANGE_LIMIT = 16.0  # after a reversal; a number's unit can put a strength anywhere
+# The limit doubles at these values of `limited_round_count`. They are finite, so cycles still end.
+_LIMIT_GROWTH_COUNTS = range(48, 72, 4)
+_MAXIMUM_GROWN_LIMIT = 1.0
 _LOG_DISPERSION_TOLERANCE, _GLOBAL_LOG_DISPERSION_CHANGE = 1e-3, 0.05
 
 
@@ -75,16 +78,24 @@ def solve_with_strengths(
 
 
 def record_strength_changes(previous: Penalty, penalty: Penalty) -> Penalty:
-    """Halve the limit on the change of each strength that reverses, so that no cycle persists."""
+    """Halve the limit on the change of each strength that reverses, so that no cycle persists.
+
+    Reversals under a stale Laplace term can bracket no maximum, so a limit can also grow again.
+    """
     groups = []
     for old, new in zip(previous.groups, penalty.groups, strict=True):
         change = math.log(new.strength / old.strength)
-        limit = old.log_change_limit
+        limit, limited_count = old.log_change_limit, old.limited_round_count
         if change * old.log_change < 0:
             limit = min(limit / 2, _FIRST_LOG_CHANGE_LIMIT)
+        elif new.is_smooth and abs(change) > 0.99 * limit > 0:
+            limited_count += 1
+            if limited_count in _LIMIT_GROWTH_COUNTS and 2 * limit <= _MAXIMUM_GROWN_LIMIT:
+                limit *= 2
         if new.is_smooth and limit < _STATIONARY_SMOOTH_LOG_CHANGE:  # reversals bracket the maximum
             limit = 0.0
-        groups.append(replace(new, log_change=change or old.log_change, log_change_limit=limit))
+        group = replace(new, log_change=change or old.log_change, log_change_limit=limit)
+        groups.append(replace(group, limited_round_count=limited_count))
     return replace(penalty, groups=tuple(groups))
 
 
