@@ -6,7 +6,7 @@ import pandas as pd
 import pytest
 
 from fewround import DeliveryWriter
-from tests.support.cluster import run_cluster
+from tests.support.cluster import run_cluster, wait_until
 from tests.support.runs import FORMULA, Portfolio, create_rows
 
 
@@ -42,6 +42,25 @@ def test_delivery_that_is_compacted_before_any_run_is_held_if_it_is_faulty(portf
         portfolio.run("--delivery", path, exit_code=0 if rate else 3)
     expected = {"4": "published"} if rate else {"2": "held", "4": "held"}
     assert portfolio.get_history() == portfolio.get_history("b") == {"1": "published", **expected}
+
+
+def test_compacted_faulty_delivery_is_held_after_an_outage(tmp_path):
+    for name in "abc":
+        (tmp_path / "data" / name).mkdir(parents=True)
+        (tmp_path / name).mkdir()
+    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        portfolio, *others = (Portfolio(cluster, tmp_path / name, name) for name in "abc")
+        for other in others:  # their workers confirm the writes during the outage
+            other.commit_delivery("1", create_rows(1))
+        portfolio.create_model()
+        client, path = cluster.client, compact_missed_deliveries(portfolio, 0)
+        client.commit_dataset(portfolio.dataset, delivery=path)
+        cluster.kill("a")
+        run = client.submit_run(portfolio.dataset, snapshot="latest")
+        wait_until(lambda: any(job["status"] == "delayed" for job in client.list_jobs()))
+        cluster.restart("a")
+        client.wait_for_run(run)
+        assert portfolio.get_history() == {"1": "published", "2": "held", "4": "held"}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no worker has its files any more")

@@ -235,9 +235,7 @@ class ModelJobs:
         else:
             submission = await self.create_submission(plan, record.request, snapshot)
             early_job_id = None
-        variant = run.stale_job_ids.get(name)
-        if target != record.target:  # the run's own job must not wait for files that it lacks
-            submission, variant = replace(submission, delay_timeout=0.0), "diluted"
+        variant = run.stale_job_ids.get(name) if target == record.target else "diluted"
         key = decisions.compute_job_key(plan, target, variant)
         submission = replace(submission, idempotency_key=key, request_id=record.run_id)
         submitter = Submitter(record.submitter, record.submitter_role)
