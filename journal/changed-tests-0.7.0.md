@@ -207,3 +207,7 @@ These changed without an entry, and are no weaker:
 ## Moved functions
 
 - `fuzzing/test_stored_entries.py` gets the full result from `JobResults`, since `render_result` is gone, and `coordinator/jobs/test_races.py` imports `JobLock` from its new module. No expectation changed.
+
+## Products
+
+- `test_wide_fit_with_a_graph_is_a_component_and_a_frequency` used a frequency model as the second fit of a product, which is [now refused](bugs/prices/total-passed-the-check-of-a-product.md). Its second fit has the same terms and a stated unit. Nobody else has checked this change.
