@@ -2,9 +2,57 @@
 
 With 496 emulated workers, the leader of 0.6.0 needed 0.5 s for each fit of 20 clients. A fit had 7,000 messages, of which
 3,000 were tasks and replies, and 48 MB of sums. The leader now needs less than half of that time. **The targets for 20 clients and for a night of one
-model are missed, and that for 50 models holds in one of three runs.**
+model are missed, and that for 50 models holds in two of three runs.**
 
-## Results
+## Final results
+
+The setup is that of the [earlier results](#earlier-results), on another machine, with two clusters at once and a correction of the emulated workers.
+The versions alternated three times. Each value for a night of one model is the median of three nights.
+
+| Case | Target | 0.6.0 | Commit 6e686201 |
+|---|---|---|---|
+| 20 clients, fits per second | 5 | 1.64, 1.79, 1.75 | **3.18, 3.22, 3.48** |
+| The leader's CPU seconds for each | | 0.62, 0.58, 0.59 | 0.26, 0.26, 0.24 |
+| The relays' CPU seconds for each | | 0.49, 0.46, 0.49 | 0.51, 0.50, 0.47 |
+| A night of one model, the leader's CPU seconds | 0.6 | 1.07, 1.11, 0.96 | **0.78, 0.75, 0.76** |
+| The same, the relays' CPU seconds | | 0.39, 0.43, 0.42 | 0.52, 0.53, 0.50 |
+| The same, seconds in all | | 1.27, 1.19, 1.06 | 1.00, 0.96, 0.95 |
+| The same, seconds after the last reply | | 0.27, 0.28, 0.25 | 0.18, 0.18, 0.17 |
+| A night of 50 models, the leader's CPU seconds | 8 | Not repeated | **8.2**, 7.96, 7.1 |
+| The same, seconds after the last reply | | Not repeated | 0.28, 0.19, 0.24 |
+
+0.6.0 needed a fifth more CPU time for a fit here than in the earlier results, so compare only within a table.
+
+**The earlier results' slower night came from the study's script.** Its emulated workers did not extend the new `BlockTotals.scales` to the delivery's files.
+The leader therefore rejected the first task's reply for its shape, and gave those rows to replicas, which took another 0.3 s. A trace of the core's events
+on four workers showed this. With the arrays extended, the round took 0.40 to 0.43 s on 496 workers instead of 0.66 to 0.72.
+
+The last four changes were switched off together, in the other cluster of those runs. Its neighbor was then 0.6.0, which may have affected the difference.
+None was timed alone, and their effect on 20 clients was not measured.
+
+| | Without them | With them |
+|---|---|---|
+| A night of one model, the leader's CPU seconds | 0.85, 0.85, 0.83 | 0.71, 0.72, 0.66 |
+| The same, the relays' CPU seconds | 0.54, 0.57, 0.58 | 0.51, 0.48, 0.45 |
+| A night of 50 models, the leader's CPU seconds | 9.7, 9.0, 9.6 | 8.2, 7.96, 7.1 |
+
+| Change | Work that it removes |
+|---|---|
+| A large cluster defers the revision requests that nobody awaits, by 2 s with 500 workers | A night had 992 acknowledgements, and only 496 were awaited. A response still waits for its quorum |
+| Replies with one pattern of zeros are added before they are expanded | One expansion instead of one for each reply. The total has the same bits |
+| Replies with only common labels share one dict | The merge visits the sets once for each relay instead of once for each reply |
+| The leader does not repeat a relay's validation | A check of the maxima and of the pattern for each reply |
+
+A night of 50 models ends 0.19 to 0.28 s after its last reply, against 0.06 s for 0.6.0 in the earlier results. The leader makes five or six writes of about 10 ms
+in that time, for the last jobs and the run. The steps between them were not traced.
+
+### 200 clients
+
+With 800 workers and 57,600 files, **all 200 clients got their fit** at commit a0a3379d, in one run beside three other clusters. It took 104 s, the median client
+waited 64 s, and the leader peaked at 1.5 GiB. The leader did not change during the case. One had lost its lease earlier, while the host took CPU time.
+In an earlier attempt, five cores were shared with a test suite at a load average of 75. The leader then lost its lease, and the script failed.
+
+## Earlier results
 
 Three real coordinators with etcd and TLS, 496 emulated workers whose replies take 0.3 s, and 47,616 files, all on eight cores. Three such clusters
 ran at once on 32 cores. The two versions alternated three times. The host took CPU time from the first pair, which is in brackets; there, 0.6.0 reached the
@@ -31,7 +79,7 @@ benchmarks/coordination_time.py --workers 496 --files 47616 --changed-files 992 
     --no-trace --cases night clients --models 50 --families poisson gamma
 ```
 
-## Each change's own gain
+## Each earlier change's own gain
 
 Each row switches one change off at commit 469dc4a3, and has the leader's CPU seconds. Four clusters ran at once. Runs in which the host took
 CPU time are omitted, and took up to about twice as long. So there are one or two values, and differences below 5% mean nothing.
@@ -91,6 +139,4 @@ was not built: it saves about a third of these messages, but a write would wait 
 
 ## Not shown
 
-200 clients on 800 workers have no result. In the only attempt, five cores were shared with a test suite at a load average of 75. The leader lost its lease, and the
-script then failed to read an ended process's CPU time. The [client's fix](bugs/jobs/slow-leader-is-not-found.md) has only its unit test.
 No stall was measured with 2,000 parameters or wide factors.

@@ -8,3 +8,4 @@
   probes the other coordinators meanwhile. [The leader's lower load](../../leader-messages.md) also shortens that latency.
 - **Cost:** If a proxy accepts connections and drops their bytes, a client notices the end of that fault up to 16 s later, instead of 2 s.
 - **Test:** `test_leader_whose_probes_outlast_a_search_and_a_connection_timeout_is_found` in `tests/client/test_transport.py`.
+  A repetition of the study's case had [no failed client](../../leader-messages.md#200-clients).
