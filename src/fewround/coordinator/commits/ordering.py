@@ -49,11 +49,17 @@ async def check_order(
     deliveries: Sequence[Delivery],
     reverts: Sequence[RevertedBlocks],
     difference: Difference,
+    has_missing_blocks: bool,
 ) -> OrderCheck:
-    """`deliveries` are as they were stated. A stated parent shows that no commit is unknown."""
+    """`deliveries` are as they were stated. A stated parent shows that no commit is unknown.
+
+    If `has_missing_blocks`, the caller refuses the commit, and `difference` lacks those blocks.
+    """
     has_parent = any(item.parent for item in deliveries)
     has_full_list = any(item.is_full_list for item in deliveries)
-    check = await asyncio.to_thread(_check_reverts, deliveries, reverts, difference)
+    check = await asyncio.to_thread(
+        _check_reverts, deliveries, reverts, difference, has_missing_blocks
+    )
     # A producer may copy the latest id into its header, so only the option confirms kept blocks.
     if difference.request.stated_parent or (has_parent and has_full_list):
         return check._replace(obstacles=[])
@@ -67,11 +73,16 @@ async def check_order(
 
 
 def _check_reverts(
-    deliveries: Sequence[Delivery], reverts: Sequence[RevertedBlocks], difference: Difference
+    deliveries: Sequence[Delivery],
+    reverts: Sequence[RevertedBlocks],
+    difference: Difference,
+    has_missing_blocks: bool,
 ) -> OrderCheck:
     blocks, records = difference.blocks, difference.dataset.deliveries
     full_lists = [item for item in deliveries if item.is_full_list]
     counts = {difference.request.expect_rows, deliveries[-1].row_count} - {None}
+    # `blocks.row_count` excludes missing blocks, so a stated count is compared once they arrive.
+    may_match_count = bool(counts) if has_missing_blocks else counts == {blocks.row_count}
     obstacles, settled_reverts, settled_ids = list[Obstacle](), list[str](), set[str]()
     for revert in reverts:
         obstacles += check_dropped_blocks(deliveries, revert, blocks)
@@ -84,7 +95,7 @@ def _check_reverts(
             continue
         known_ids = np.frombuffer(b"".join(item.settled_ids for item in later), ID_TYPE)
         found, block_ids = check_kept_blocks(deliveries, revert, blocks, set(unpack_ids(known_ids)))
-        obstacles += () if counts == {blocks.row_count} else found
+        obstacles += () if may_match_count else found
         settled_ids |= block_ids
     return OrderCheck(obstacles, tuple(settled_reverts), pack_ids(sorted(settled_ids)).tobytes())
 

@@ -149,7 +149,8 @@ async def commit_dataset(
     difference = await run_in_foreground(
         _create_difference, request, deliveries, resolution, changes, candidate
     )
-    order = await check_order(repository, stated, reverts, difference)
+    has_missing_blocks = any(item.code == "missing_blocks" for item in candidate.obstacles)
+    order = await check_order(repository, stated, reverts, difference, has_missing_blocks)
     obstacles = (
         _check_resolved_parent(difference)
         or resolution.obstacles
