@@ -210,4 +210,4 @@ These changed without an entry, and are no weaker:
 
 ## Products
 
-- `test_wide_fit_with_a_graph_is_a_component_and_a_frequency` used a frequency model as the second fit of a product, which is [now refused](bugs/prices/total-passed-the-check-of-a-product.md). Its second fit has the same terms and a stated unit. Nobody else has checked this change.
+- `test_wide_fit_with_a_graph_is_a_component_and_a_frequency` and `test_report_and_tables` used a frequency model as the second fit of a product, which is [now refused](bugs/prices/total-passed-the-check-of-a-product.md). Their second fits now have a stated unit. Nobody else has checked these changes.

@@ -224,9 +224,10 @@ def test_report_and_tables(deployment, tmp_path):
     assert (tmp_path / "b.html").read_text() == get_route(cluster, f"{first.job_id}/report")
     tables = run_command("tables", tmp_path / "fit.json").stdout
     assert tables == get_route(cluster, f"{first.job_id}/tables")
-    query = f"times={second.job_id}&table=quotes&round=3&base=area%3DB&base=age%3D40"
+    severity = cluster.client.fit("policies", "I(claims / 1) ~ area", snapshot="latest")
+    query = f"times={severity.job_id}&table=quotes&round=3&base=area%3DB&base=age%3D40"
     options = ["--table", "quotes", "--round", "3", "--base", "area=B", "--base", "age=40"]
-    export = cluster.run_command("export", first.job_id, second.job_id, "--format=sql", *options)
+    export = cluster.run_command("export", first.job_id, severity.job_id, "--format=sql", *options)
     assert export.stdout == get_route(cluster, f"{first.job_id}/export?{query}")
     status_codes = {
         f"{first.job_id}/export?format=xlsx&table=quotes": 400,
