@@ -182,3 +182,5 @@ only [on 496 machines](eight-hundred-machines.md). The comparison of this run's 
 | The rounds run at a quarter to a third of the roofline | 1.25 of a typical worker's 1.35 core-seconds, against a limit of 0.2 |
 | A night's hashes decode all 70 columns | 1.7 core-seconds, against a limit of 0.5 for the whole night |
 | The first commit has five exchanges, and each waits for its slowest worker | Workers computed for 56% of its 168 s |
+
+[The night of 0.7.0](night-on-100-machines.md) has the later tables.
