@@ -211,3 +211,7 @@ These changed without an entry, and are no weaker:
 ## Products
 
 - `test_wide_fit_with_a_graph_is_a_component_and_a_frequency` and `test_report_and_tables` used a frequency model as the second fit of a product, which is [now refused](bugs/prices/total-passed-the-check-of-a-product.md). Their second fits now have a stated unit. Nobody else has checked these changes.
+
+## A race in a new test
+
+- `test_restored_job_leaves_one_output_if_a_worker_missed_its_end` started the absent worker with the restore, so the job could complete before its cancellation. That worker now stays down until then. Its assertions are the same. Nobody else has checked this change.

@@ -117,12 +117,13 @@ class RunningCluster:
     def back_up_store(self, path):
         run_command("store", "backup", path, "--config", self.state_directory / "coordinator.toml")
 
-    def restore_store(self, path):
+    def restore_store(self, path, starts_nodes=True):
         for node in self.local.list_nodes("coordinator"):
             self.kill(node.name)
         options = ("--overwrite", "--config", self.state_directory / "coordinator.toml")
         run_command("store", "restore", path, *options)
-        self.recover()
+        if starts_nodes:
+            self.recover()
 
 
 @contextmanager

@@ -198,7 +198,7 @@ def test_restored_job_leaves_one_output_if_a_worker_missed_its_end(tmp_path, end
         # As if it had not received `finish`.
         (root / ".staging/prices.complete").unlink(missing_ok=True)
         shutil.copytree(tmp_path / "old", root / ".replaced/prices" / job_id)
-        cluster.restore_store(tmp_path / "backup.zip")
+        cluster.restore_store(tmp_path / "backup.zip", starts_nodes=False)  # the job waits for w1
         cluster.restart("coordinator-1")
         cluster.client.confirm_store()
         if ending == "cancelled":
