@@ -198,6 +198,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=MAXIMUM_UNFINISHED_JOB_COUNT)
     parser.add_argument("--clients", type=int, default=200)
     parser.add_argument("--relays", type=int, default=4)
+    parser.add_argument("--worker-processes", type=int, default=2, help="that emulate workers")
     parser.add_argument("--leader-cores", type=int, default=0, help="that only the leader uses")
     parser.add_argument("--sqlite", action="store_true", help="one coordinator, which restarts")
     parser.add_argument("--cap-gib", type=float, default=3.0)
@@ -207,7 +208,7 @@ def main():
     with contextlib.ExitStack() as stack:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         cluster = EmulatedCluster(root, dataset, not arguments.sqlite, arguments.relays, **data)
-        stack.enter_context(cluster).start_nodes(2, separate_count=1)
+        stack.enter_context(cluster).start_nodes(arguments.worker_processes, separate_count=1)
         (monitor := MemoryMonitor(cluster, arguments.cap_gib * 2**30)).start()
         load = Load(cluster, monitor)
         load.client.create_dataset(DATASET, arguments.workers, 2)
