@@ -242,6 +242,7 @@ replaced by a statement of the user.
 | [Absent workers, hedges and lending](bugs/absences) | Current |
 | [Estimation](bugs/estimation) | Current |
 | [Reports, tables and comparisons](bugs/reviews) | Current |
+| [The dashboard](bugs/dashboard) | Current |
 | [Drains, vacuums, erasures and outputs](bugs/copies) | Current |
 | [Prices, exports and combined models](bugs/prices) | Current |
 | [The store](bugs/store) | Current |

@@ -164,7 +164,6 @@ def test_comparison_of_nested_fits_states_the_deviance_test(deployment):
     assert expected in smaller.render_comparison(fit)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rounded end moves by a whole step")
 def test_curve_of_a_smooth_term_starts_at_a_minimum_with_many_digits():
     generator = np.random.default_rng(0)
     values = np.r_[5.123456789e-5, 1, generator.uniform(0.01, 1, 1000)]

@@ -300,7 +300,6 @@ def test_page_without_evaluation_and_with_40000_unverified_blocks(results, open_
     assert page.locator("#convergence circle").count() == len(fit["manifest"]["rounds"]) + 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HTML collapses a label's spaces")
 def test_labels_that_differ_only_in_spaces_look_different(open_report):
     rows = create_policies()
     rows["label"] = rows.area.map(dict(zip("ABCD", ["", "a", " a", "a "], strict=True)))
@@ -309,7 +308,6 @@ def test_labels_that_differ_only_in_spaces_look_different(open_report):
     assert len(set(texts.all_inner_texts()) - {""}) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wide fit's note omits the cause")
 def test_wald_table_of_a_wide_fit_states_why_it_lacks_terms(open_report):
     rows = create_policies()
     rows["zone"] = np.arange(len(rows)) % 2001

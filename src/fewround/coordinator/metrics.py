@@ -78,10 +78,12 @@ for _discard in Discard:
     DISCARDED_CONTRIBUTIONS.labels(_discard.value)
 
 
-async def record_failure(repository: Repository, dataset: str, cause: str) -> None:
+async def record_failure(
+    repository: Repository, dataset: str, cause: str, message: str = ""
+) -> None:
     """The time is saved, so that the alert continues under the next leader."""
     FAILURES.labels(dataset, cause).inc()
-    await repository.save_failure_time(dataset, cause)
+    await repository.save_failure(dataset, cause, message)
 
 
 def record_certificates(configuration: CoordinatorConfiguration) -> None:

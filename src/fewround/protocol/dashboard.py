@@ -38,6 +38,7 @@ class DatasetHealth(Struct, frozen=True, kw_only=True):
     single_zone_count: int | None
     committed_at: float | None  # of the latest snapshot or delivery
     refused_at: float | None  # of the last refused commit, if no commit has followed it
+    refusal_message: str = ""  # the deliveries and the cause of that commit
 
 
 class Night(Struct, frozen=True):

@@ -90,7 +90,9 @@ def _round_end(design: Design, name: str, end: float, digit_count: int) -> float
     else:
         exact = next((x for x in constants if math.isclose(x, end, rel_tol=1e-12)), end)
         candidates = [exact]
-    candidates.insert(0, round(candidates[0], digit_count))
+    rounded = round(candidates[0], digit_count)
+    if exact not in constants or math.isclose(rounded, exact, rel_tol=1e-12):  # else an outer knot
+        candidates.insert(0, rounded)
     for power in powers:
         with suppress(EvaluationError):  # it has no curve
             values, expected = (evaluate_on_columns(power, {name: x}) for x in (candidates, exact))

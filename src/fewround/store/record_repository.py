@@ -19,10 +19,14 @@ from fewround.store.records import (
     FAILURE_PREFIX,
     MODULE_RECORD_TYPES,
     RECEIPT_PREFIX,
+    RECORD_TYPES,
+    Failure,
+    SavedFailure,
     format_sequence_key,
 )
 
 _MAXIMUM_RESERVE_WRITE_COUNT = 32  # for requests; deletions and elections need the remainder
+_MAXIMUM_FAILURE_MESSAGE_LENGTH = 400
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -59,13 +63,13 @@ class RecordRepository:
         self._store = store
         self._records: dict[str, dict[str, Any]] = {prefix: {} for prefix in MODULE_RECORD_TYPES}
         self._groups: dict[tuple[str, str], dict[str, Any]] = {}  # see `get_record_group`
-        self._failure_times: dict[str, float] = {}  # by dataset/cause
+        self._failure_times: dict[str, SavedFailure] = {}  # by dataset/cause
         self._reserve_write_count = 0  # consecutive ones of `_save_request_record`
         self._write_lock = asyncio.Lock()
 
     async def _read_module_records(self) -> None:
         self._failure_times, *records = await asyncio.gather(
-            self._store.read_records(FAILURE_PREFIX, float),
+            self._store.read_records(FAILURE_PREFIX, RECORD_TYPES[FAILURE_PREFIX]),
             *(self._store.read_records(*item) for item in MODULE_RECORD_TYPES.items()),
         )
         for prefix, loaded in zip(MODULE_RECORD_TYPES, records, strict=True):
@@ -190,15 +194,22 @@ class RecordRepository:
                 await self._save_request_record(key, now, now)
             self._store.receipts[receipt_id] = now
 
+    def find_failure(self, name: str, cause: str) -> Failure | None:
+        saved = self._failure_times.get(f"{name}/{cause}")
+        return Failure(saved) if isinstance(saved, float) else saved
+
     def get_failure_time(self, name: str, cause: str) -> float | None:
-        return self._failure_times.get(f"{name}/{cause}")
+        failure = self.find_failure(name, cause)
+        return failure.failed_at if failure else None
 
     @serialize_write
-    async def save_failure_time(self, name: str, cause: str) -> None:
-        """Record the present time. Its record has a fixed size, so it may use the reserve."""
-        self._failure_times[key := f"{name}/{cause}"] = now = time.time()
+    async def save_failure(self, name: str, cause: str, message: str) -> None:
+        """Record the present time. Its record has a bounded size, so it may use the reserve."""
+        if len(message) > _MAXIMUM_FAILURE_MESSAGE_LENGTH:
+            message = f"{message[:_MAXIMUM_FAILURE_MESSAGE_LENGTH]}…"
+        self._failure_times[key := f"{name}/{cause}"] = failure = Failure(time.time(), message)
         with suppress(StoreFullError):
-            await self._store.write({FAILURE_PREFIX + key: now}, {}, use_reserve=True)
+            await self._store.write({FAILURE_PREFIX + key: failure}, {}, use_reserve=True)
 
     async def _save_request_record(self, key: str, record: object, short_record: object) -> bool:
         """Return False if the store is full, and `short_record` was saved in its reserve."""

@@ -27,7 +27,7 @@ COMMIT_PREFIX = "commits/"  # + name/digest of the key/: KeyedCommit, before for
 DELIVERY_PREFIX = "deliveries/"  # + name/sequence/: the DeliveryRecord of each name of one commit
 REFUSAL_PREFIX = "refusals/"  # + name/index in a ring buffer/: RefusedCommit
 REQUEST_PREFIX = "requests/"  # + job id/digest/: a further `request_id` that has returned the job
-FAILURE_PREFIX = "failures/"  # + name/cause: the time of the last such failure
+FAILURE_PREFIX = "failures/"  # + name/cause: the last such failure
 ATTEMPT_PREFIX = "attempts/"  # + "jobs/": AttemptRecord
 MODEL_PREFIX = "models/"  # + name/: ModelRecord
 MODEL_RESULT_PREFIX = "model-results/"  # + model/digest of the delivery's name/: ModelResult
@@ -194,6 +194,14 @@ class RefusedCommit(Struct, frozen=True, array_like=True):
     evicted_digests: tuple[int, ...] = ()  # of the `request_id` of each earlier record at its key
 
 
+class Failure(Struct, frozen=True, array_like=True):
+    failed_at: float
+    message: str = ""
+
+
+SavedFailure = Failure | float  # formats 1 to 5 have only the time
+
+
 class DatasetRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     name: str
     worker_count: int
@@ -274,7 +282,7 @@ RECORD_TYPES: dict[str, Any] = {
     COMMIT_PREFIX: KeyedCommit,
     REFUSAL_PREFIX: RefusedCommit,
     REQUEST_PREFIX: str,
-    FAILURE_PREFIX: float,
+    FAILURE_PREFIX: SavedFailure,
     RECEIPT_PREFIX: float,
     ATTEMPT_PREFIX: AttemptRecord,
 }

@@ -85,6 +85,7 @@ def test_refused_commit_is_a_risk_until_the_next_delivery(portfolio):
     path = portfolio.deliver("n2", create_rows(2))
     portfolio.cluster.run_command(*words, path, "--expect-rows", 1, exit_code=3)
     assert load_health(portfolio).refused_at > load_health(portfolio).committed_at
+    assert load_health(portfolio).refusal_message.startswith("Delivery 'n2': unexpected_row_count")
     portfolio.cluster.run_command(*words, path)
     assert (load_health(portfolio).refused_at, load_health(portfolio).row_count) == (None, 8000)
 

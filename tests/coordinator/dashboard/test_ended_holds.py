@@ -45,14 +45,18 @@ def read_night(browser, portfolio):
         return page.locator(".outcome").inner_text(), verdict.inner_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a revert hides the remedy")
 def test_corrected_night_has_no_advice_to_accept_it(browser, corrected):
     outcome, _ = read_night(browser, corrected)
     assert "fewround model accept" not in outcome
+    assert "This hold has ended: the later delivery n3 is published." in outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the report reads only the saved fit")
 def test_report_of_an_accepted_night_states_the_acceptance(browser, portfolio):
-    portfolio.cluster.run_command("model", "accept", portfolio.read_result("n2")["job_id"])
+    outcome, verdict = read_night(browser, portfolio)
+    assert "fewround model accept" in outcome
+    assert "accepted after" not in verdict
+    job_id = portfolio.read_result("n2")["job_id"]
+    portfolio.cluster.run_command("model", "accept", job_id)
     _, verdict = read_night(browser, portfolio)
     assert "was accepted" in verdict
+    assert "was accepted" in portfolio.cluster.client.render_report(job_id)

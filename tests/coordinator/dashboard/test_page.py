@@ -252,7 +252,7 @@ def test_publication_of_a_reverted_delivery_is_no_success(browser, portfolio):
     ("fields", "expected"),
     [
         ({"committed_at": NOW - 30 * 3600}, "No delivery for 30 h"),
-        ({"refused_at": NOW - 60}, "A commit was refused"),
+        ({"refused_at": NOW - 60, "refusal_message": "Delivery 'n31'"}, "A commit was refused"),
     ],
 )
 def test_earlier_publication_is_not_reported_as_last_night_s(browser, portfolio, fields, expected):
@@ -262,10 +262,10 @@ def test_earlier_publication_is_not_reported_as_last_night_s(browser, portfolio,
     with open_page(browser, portfolio.cluster) as page:
         serve_overview(page, overview)
         expect(page.locator("#nights-summary > strong")).to_have_text(expected)
+        expect(page.locator("#nights-summary")).to_contain_text(fields.get("refusal_message", ""))
         expect(page.locator("#nights-summary")).not_to_have_class(re.compile("success"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only delivered datasets are counted")
 def test_model_of_a_dataset_without_a_delivery_counts_as_unpublished(browser, portfolio):
     overview = create_large_overview()
     (entry,) = overview.nights
@@ -289,14 +289,12 @@ IS_SEARCH_REPORTED = """async () => {
 }"""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`onSearch` follows a failed search")
 def test_data_counts_as_stale_as_soon_as_the_search_for_a_leader_starts(browser, portfolio):
     with browser.new_page() as page:
         page.goto(f"{portfolio.cluster.local.topology.coordinator_urls[0]}/ui")
         assert page.evaluate(IS_SEARCH_REPORTED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all models share one search text")
 def test_search_for_a_coefficient_does_not_apply_to_the_next_model(browser, portfolio):
     with open_page(browser, portfolio.cluster) as page:
         page.evaluate("location.hash = 'model=motor.fire'")

@@ -28,6 +28,7 @@ from fewround.coordinator.shared.resolver import SharedCommit
 from fewround.coordinator.shared.service import SharedDatasets
 from fewround.datasets.difference import Difference
 from fewround.datasets.schema_rule import SchemaChange
+from fewround.errors import abbreviate_names
 from fewround.lru import LruCache
 from fewround.placement.zones import has_zones
 from fewround.protocol.api import CommitRequest
@@ -116,7 +117,7 @@ async def run_commit(
             else None,
         )
     if not request.dry_run:
-        await report_outcome(leader.repository, outcome, submitter)
+        await report_outcome(leader.repository, request, outcome, submitter)
     leader.broadcast_leader_state()
     if outcome.status == "committed" and outcome.snapshot:
         leader.prepare_snapshot(name, outcome.snapshot)
@@ -124,11 +125,15 @@ async def run_commit(
 
 
 async def report_outcome(
-    repository: Repository, outcome: CommitOutcome, submitter: str | None
+    repository: Repository, request: CommitRequest, outcome: CommitOutcome, submitter: str | None
 ) -> None:
     """Write the metric and the audit line of a commit without a snapshot, which logs itself."""
     if outcome.status == "refused":
-        await metrics.record_failure(repository, outcome.dataset, "refused_commit")
+        names = [item.name for item in request.deliveries] or filter(None, [request.name])
+        subject = abbreviate_names(map(repr, names))
+        causes = " ".join(f"{item.code}: {item.message}" for item in outcome.obstacles)
+        message = f"Delivery {subject}: {causes}" if subject else causes
+        await metrics.record_failure(repository, outcome.dataset, "refused_commit", message)
     if outcome.status != "committed":
         audit_logger.info(
             f"commit_{outcome.status}",

@@ -69,7 +69,9 @@ def describe_datasets(leader: Leader, cluster: ClusterStatus) -> list[DatasetHea
         snapshot = dataset.snapshots.get(dataset.latest_snapshot or "")
         commits = snapshot and snapshot.summary, next(reversed(dataset.deliveries.values()), None)
         committed_at = max((commit.committed_at for commit in commits if commit), default=None)
-        refused_at = leader.repository.get_failure_time(name, "refused_commit")
+        refusal = leader.repository.find_failure(name, "refused_commit")
+        if refusal and refusal.failed_at <= (committed_at or 0):
+            refusal = None
         descriptions.append(
             DatasetHealth(
                 name=name,
@@ -81,7 +83,8 @@ def describe_datasets(leader: Leader, cluster: ClusterStatus) -> list[DatasetHea
                 missing_count=cluster.missing_counts.get(name),
                 single_zone_count=cluster.single_zone_counts.get(name),
                 committed_at=committed_at,
-                refused_at=refused_at if (refused_at or 0) > (committed_at or 0) else None,
+                refused_at=refusal.failed_at if refusal else None,
+                refusal_message=refusal.message if refusal else "",
             )
         )
     return descriptions

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from dataclasses import replace
-from functools import wraps
+from functools import partial, wraps
 from typing import Any
 
 import msgspec
@@ -16,6 +16,7 @@ from fewround.coordinator.http.model_routes import find_model_job, load_model_do
 from fewround.coordinator.http.requests import read_query
 from fewround.coordinator.http.route_table import JOB_PARAMETERS, Route
 from fewround.coordinator.leadership.leader import Leader
+from fewround.coordinator.models import records
 from fewround.coordinator.result_memory import measure_results, reserve_decoding
 from fewround.errors import RefusalError
 from fewround.protocol.comparison import FitComparison
@@ -147,7 +148,9 @@ async def _get_report(request: web.Request, leader: Leader) -> web.Response:
         )
     else:
         fit = await _load_result(leader, job.job_id, FitResult)
-        page = await _present_result(render_report, fit, *evaluations)
+        nights = records.list_dataset_results(leader.repository, job.dataset)
+        night = next((x for x in nights if x.job_id == job.job_id and x.is_accepted), None)
+        page = await _present_result(partial(render_report, night=night), fit, *evaluations)
     return web.Response(text=page, content_type="text/html")
 
 
@@ -155,7 +158,9 @@ async def _get_report(request: web.Request, leader: Leader) -> web.Response:
 async def _get_model_report(request: web.Request, leader: Leader) -> web.Response:
     """An imported result has no job, so the page is that of the model's compact document."""
     content = await load_model_document(request, leader)
-    page = await _present_result(render_report, msgspec.json.decode(content, type=FitResult))
+    name, delivery = request.match_info["name"], request.match_info["delivery"]
+    render = partial(render_report, night=records.find_result(leader.repository, name, delivery))
+    page = await _present_result(render, msgspec.json.decode(content, type=FitResult))
     return web.Response(text=page, content_type="text/html")
 
 

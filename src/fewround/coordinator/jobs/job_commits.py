@@ -63,7 +63,9 @@ class JobCommits:
                 "The store was restored after this job's submission, so its commit may have run "
                 "already, on other files. Submit it again when the delivery is complete."
             )
-            await metrics.record_failure(self._repository, status.dataset, "refused_commit")
+            await metrics.record_failure(
+                self._repository, status.dataset, "refused_commit", message
+            )
             raise RefusalError("commit_refused", message)
         commit = partial(
             self._run_commit, status.dataset, request, status.submitter, early.start_job

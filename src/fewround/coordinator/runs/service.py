@@ -179,7 +179,8 @@ class RunService:
             outcome = await load_committed_outcome(repository, request.dataset, run_id)
             return replace(self.get_status(run_id), commit=outcome)
         if outcome := run_submission.check_night(repository, request):
-            await report_outcome(repository, outcome, submitter.name)
+            assert request.commit
+            await report_outcome(repository, request.commit, outcome, submitter.name)
         target = None if outcome else run_submission.find_imported_target(repository, request)
         if not (outcome or target):
             outcome = await self._commit_delivery(run_id, request, submitter, early_jobs)

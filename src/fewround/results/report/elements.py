@@ -118,6 +118,11 @@ def create_table(columns: Columns) -> Table:
     return Table([x.title for x in columns.values()], list(zip(*cells, strict=True)), text_count)
 
 
+def quote_label(label: str) -> str:
+    """Quote a label that would be invisible, or look like the same label without its padding."""
+    return label if label and label == label.strip() else f'"{label}"'
+
+
 def format_p_value(value: float | None) -> str:
     return "–" if value is None else "< 0.0001" if value < 1e-4 else f"{value:.4f}"
 

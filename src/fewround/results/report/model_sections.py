@@ -71,7 +71,12 @@ def describe_terms(fit: FitResult) -> Section:
     note = "Each test is of the hypothesis that all coefficients of a term are zero."
     if not rows:
         cards, note = [], "The penalty leaves no valid test of a term."
-    if fit.covariance and fit.penalty and fit.penalty.get_strengths() and not fit.wide:
+    if fit.wide:
+        note += (
+            " A wide factor has no test, because the covariance of its levels is not computed."
+            " Beside one, no shrunk term has a test either, such as a smooth term."
+        )
+    elif fit.covariance and fit.penalty and fit.penalty.get_strengths():
         note += " `fewround terms` tests the shrunk terms."
     if merged:
         header = ["Factor", "Level", "Merged into", "Reason", "Rows", "Exposure"]

@@ -3,12 +3,21 @@
 import jinja2
 
 from fewround.errors import Reason
+from fewround.protocol.models import ModelResult
 from fewround.protocol.results import EvaluationResult, FitResult
 from fewround.results.effects import FittedModel
 from fewround.results.report.charts import format_number
 from fewround.results.report.comparison_page import describe_comparison
 from fewround.results.report.effect_sections import describe_relativities
-from fewround.results.report.elements import LEVEL_CHART_WIDTH, Card, Page, Section, Table, Verdict
+from fewround.results.report.elements import (
+    LEVEL_CHART_WIDTH,
+    Card,
+    Page,
+    Section,
+    Table,
+    Verdict,
+    quote_label,
+)
 from fewround.results.report.impact_section import describe_impacts
 from fewround.results.report.model_sections import (
     describe_coefficients,
@@ -33,10 +42,16 @@ _ENVIRONMENT = jinja2.Environment(
     undefined=jinja2.StrictUndefined,
 )
 _ENVIRONMENT.globals |= {"zip": zip, "level_chart_width": LEVEL_CHART_WIDTH}
+_ENVIRONMENT.filters["label"] = quote_label
 
 
-def render_report(fit: FitResult, *evaluations: EvaluationResult) -> str:
-    """Each evaluation adds actual against expected, and one of the fitted rows adds exposure."""
+def render_report(
+    fit: FitResult, *evaluations: EvaluationResult, night: ModelResult | None = None
+) -> str:
+    """Each evaluation adds actual against expected, and one of the fitted rows adds exposure.
+
+    `night` is the model's result that has `fit`, if the caller knows one.
+    """
     model, manifest = FittedModel(fit, evaluations), fit.manifest
     problems = verify_result(fit)
     figures = {
@@ -53,10 +68,13 @@ def render_report(fit: FitResult, *evaluations: EvaluationResult) -> str:
         figures["Total actual/expected"] = format_number(fit.actual_over_expected)
     subtitle = [f"Job {fit.job_id}", format_time(manifest.finished_at), *_list_settings(fit)]
     response = fit.design["roles"]["response"]["name"]
+    verdict = add_limits(describe_verdict(fit, problems), fit)
+    if night and night.is_accepted and not problems:
+        verdict = _add_acceptance(verdict, night)
     page = Page(
         f"{response} in {manifest.dataset}",
         " · ".join(subtitle),
-        add_limits(describe_verdict(fit, problems), fit),
+        verdict,
         fit.model.list_definitions(),
         figures,
         [
@@ -99,6 +117,12 @@ def render_refusal(
         [Section("causes", "At fault", "", cards)] if table.rows else [],
     )
     return _render_page(page)
+
+
+def _add_acceptance(verdict: Verdict, night: ModelResult) -> Verdict:
+    submitter = f" by {night.accepted_by}" if night.accepted_by else ""
+    statement = f"This result was accepted{submitter}, and is published for {night.delivery}."
+    return Verdict("Verified, and accepted after a hold", [statement, *verdict.statements])
 
 
 def _list_settings(fit: FitResult) -> list[str]:

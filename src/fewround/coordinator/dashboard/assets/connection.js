@@ -32,6 +32,7 @@ export class Connection {
     } catch {
       this.errors = new Map();
     }
+    onSearch();
     const search = new AbortController();
     const signal = AbortSignal.any([search.signal, AbortSignal.timeout(SEARCH_TIMEOUT_MILLISECONDS)]);
     // Each coordinator is polled independently, so that a paused one delays no other.
@@ -44,7 +45,6 @@ export class Connection {
           this.errors.set(origin, error);
           if (error.code === "unauthorized" || error.code === "forbidden") break;
         }
-        onSearch();
         await new Promise((resolve) => setTimeout(resolve, SEARCH_RETRY_MILLISECONDS));
       }
       throw this.errors.get(origin);

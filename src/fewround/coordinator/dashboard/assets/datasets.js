@@ -20,7 +20,7 @@ export function listRisks(dataset, nights, now) {
     refused_at !== null && (hasModels || now - refused_at < STALE_SECONDS) && {
       tone: "failure",
       verdict: "A commit was refused",
-      text: `A commit was refused ${formatAge(refused_at, now)}, and no delivery has followed.`,
+      text: `A commit was refused ${formatAge(refused_at, now)}, and no delivery has followed. ${dataset.refusal_message}`,
     },
     hasModels && committed_at !== null && now - committed_at > STALE_SECONDS && {
       tone: "warning",

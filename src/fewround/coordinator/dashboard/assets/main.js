@@ -141,7 +141,9 @@ function renderPage() {
   document.body.classList.toggle("stale", Boolean(state?.isSearching));
   updateChildren(getElement("banner"), state && renderBanner());
   updateChildren(getElement("connection"), state?.overview && renderConnection());
+  document.title = "fewround"; // unless the view sets its own
   updateChildren(document.querySelector("main"), state?.overview && renderView());
+  if (state?.isSearching) document.title = "No leader · fewround";
 }
 
 async function readConfiguration(file) {
@@ -177,10 +179,17 @@ document.querySelector("main").addEventListener("click", ({ target }) => {
 
 addEventListener("hashchange", () => {
   const viewId = document.querySelector("main > *")?.id;
-  if (state) state.resource = null; // its frame may be that of a former leader
+  if (state) {
+    state.resource = null; // its frame may be that of a former leader
+    state.inputs.coefficient = "";
+    const search = document.querySelector("input[name=coefficient]");
+    if (search) search.value = "";
+  }
   renderPage();
   if (document.querySelector("main > *")?.id !== viewId) scrollTo(0, 0);
 });
+
+setInterval(() => state?.isSearching && renderPage(), 1000); // the banner has an age and the coordinators' answers
 
 const savedToken = sessionStorage.getItem(TOKEN_KEY);
 if (savedToken) signIn(savedToken);

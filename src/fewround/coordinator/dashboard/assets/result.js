@@ -32,6 +32,9 @@ function renderNight(state, name, delivery) {
     result.status !== "running" && formatTime(result.recorded_at),
     nights[index].is_reverted && "the delivery has been reverted",
   ];
+  // A later night is published only if this hold has ended. One published earlier precedes a backfill.
+  const successor = nights[model.results.slice(0, index).findLastIndex((later) => later?.status === "published" && later.recorded_at > result.recorded_at)];
+  const remedy = successor ? renderNote(`This hold has ended: the later delivery ${successor.delivery} is published.`) : renderRemedy(result.job_id);
   let path = null;
   if (result.status === "published" || result.status === "held") {
     path = `/v1/models/${encodeURIComponent(name)}/results/${encodeURIComponent(delivery)}/report`;
@@ -44,9 +47,9 @@ function renderNight(state, name, delivery) {
       { class: "card outcome" },
       renderNote(renderBadge(result.status, describeStatus(result)), " ", facts.filter(Boolean).join(" · ")),
       result.message && createElement("p", { class: "cause" }, result.message),
-      result.status === "held" && !nights[index].is_reverted && renderRemedy(result.job_id),
+      result.status === "held" && !nights[index].is_reverted && remedy,
     ),
-    path && renderReport(state, path, `${name}-${delivery}`, result.job_id),
+    path && renderReport(state, path, `${name}-${delivery}`, `${result.job_id} ${result.status}`),
   ];
 }
 

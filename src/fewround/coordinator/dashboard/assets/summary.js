@@ -36,8 +36,8 @@ function formatStates(states, order) {
 function summarizeNights({ nights, overview }) {
   const card = { id: "nights", title: "Last night" };
   const delivered = nights.filter((entry) => entry.nights.length);
-  const models = sortModels(delivered.flatMap((entry) => entry.models.map((model) => ({ ...model, night: entry.nights[0] }))));
-  if (!models.length) {
+  const models = sortModels(nights.flatMap((entry) => entry.models.map((model) => ({ ...model, night: entry.nights[0] }))));
+  if (!delivered.length) {
     const verdict = !overview.cluster.is_store_confirmed ? "Not known yet" : nights.length ? "No delivery yet" : "No models yet";
     return { ...card, tone: "neutral", verdict };
   }
