@@ -204,6 +204,7 @@ These decide nothing, and hold for the release that they examined.
 - [The history checker](history-checker.md)
 - [The promises of 0.6.0, checked under faults](promise-check.md)
 - [Faults found by reading the coordinator and the worker](coordinator-audit.md)
+- [Conflicts among the promises of 0.6.0](promise-conflicts.md)
 - [Review of the tests that changed for 0.5.0](changed-tests-0.5.0.md)
 - [The fault tests that release 0.6.0 changed](changed-tests-0.6.0.md)
 - [Existing tests whose expectations changed in 0.7.0](changed-tests-0.7.0.md)
