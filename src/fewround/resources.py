@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -10,6 +11,8 @@ import psutil
 
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
 _MEMBERSHIP_FILE = Path("/proc/self/cgroup")
+_STATUS_FILE = Path("/proc/self/status")
+_PRIVATE_FIELDS = re.compile(rb"^Rss(?:Anon|Shmem):\s+(\d+)", re.MULTILINE)  # in KiB
 
 
 def count_usable_cores() -> int:
@@ -25,6 +28,11 @@ def count_usable_cores() -> int:
 def read_memory_limit() -> int:
     limits = [*_read_limits("", "memory.max"), *_read_limits("memory", "memory.limit_in_bytes")]
     return min([int(psutil.virtual_memory().total), *(limit for (limit,) in limits)])
+
+
+def measure_private_bytes() -> int:
+    """Return this process's resident memory, without the pages of files on disk."""
+    return 1024 * sum(map(int, _PRIVATE_FIELDS.findall(_STATUS_FILE.read_bytes())))
 
 
 def _read_limits(controller: str, *file_names: str) -> Iterator[list[int]]:

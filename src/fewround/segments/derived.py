@@ -67,6 +67,11 @@ def _load_values(
     return values
 
 
+def clear_derived_values() -> None:
+    with _lock:
+        _caches.clear()
+
+
 def hash_mask(mask: NDArray[np.bool_]) -> int:
     """Return the part of a key that identifies `mask`."""
     return xxhash.xxh3_128_intdigest(mask.tobytes())

@@ -24,6 +24,7 @@ _MATRIX_COUNT = 32
 _BORDER_COUNT = 8  # of wide factors: about 6 in the child, and 2 for it in the parent
 _ALLOWED_MATRIX_BYTES = 64 * 2**20
 _MINIMUM_BUILD_BYTES, _MAXIMUM_BUILD_BYTES = 2**26, 2**30
+_TASK_BYTES, _MAXIMUM_ALLOWANCE_BYTES = 128 * 2**20, 768 * 2**20
 ATTEMPT_COUNT = 3  # a task that ends every process must fail in the end
 IDLE_ATTEMPT_COUNT = 2  # the first end may have another cause
 CHILD_FAILURE_PREFIX = "a child process ended"
@@ -56,6 +57,11 @@ class EngineSettings:
             _MINIMUM_BUILD_BYTES + self.spare_bytes // (2 * self.process_count),
             _MAXIMUM_BUILD_BYTES,
         )
+
+    @property
+    def allowance_bytes(self) -> int:
+        """The working memory of one core that takes no space from its cache."""
+        return min(self.build_bytes + _TASK_BYTES, _MAXIMUM_ALLOWANCE_BYTES)
 
     @property
     def results_directory(self) -> Path:

@@ -9,6 +9,8 @@ from dataclasses import dataclass, field
 
 # A scan waits for at most this many later jobs, so that a stream of them cannot starve it.
 _MAXIMUM_FOLLOWER_COUNT = 16
+# During a memory shortage, as of idle work, a job and an urgent job. A further one waits.
+_MAXIMUM_STARTED_PRIORITY_COUNT = 3
 
 
 class TaskCancelledError(BaseException):
@@ -39,6 +41,7 @@ class QueueEntry:
     reading_since: float = field(default=math.inf, compare=False)  # monotonic; inf between reads
     is_cancelled: bool = field(default=False, compare=False)
     is_blocked: bool = field(default=False, compare=False)  # in a slow read, so it needs no core
+    has_started: bool = field(default=False, compare=False)  # so it holds memory while paused
     may_proceed: threading.Event = field(default_factory=threading.Event, compare=False)
 
     def check_cancellation(self) -> None:
@@ -51,6 +54,8 @@ class CoreQueue:
 
     If that entry has a `scan`, the scan of the same priority and dataset that has read the fewest
     rows runs instead. Later scans thus catch up, and then all take turns on each decoded batch.
+
+    During a memory shortage, one started entry runs to its end before any other of its priority.
     """
 
     def __init__(self) -> None:
@@ -58,6 +63,7 @@ class CoreQueue:
         self._entries: list[QueueEntry] = []
         self._sequence = itertools.count()
         self._running: QueueEntry | None = None
+        self._has_memory_shortage = False
 
     def add_entry(self, rank: tuple[int, float], scan: ScanProgress | None = None) -> QueueEntry:
         entry = QueueEntry(rank, next(self._sequence), scan)
@@ -81,6 +87,7 @@ class CoreQueue:
             if not entry.is_cancelled:
                 del self._entries[bisect_left(self._entries, entry)]
                 entry.may_proceed.clear()
+                entry.has_started = False
                 entry.rank, entry.scan = (entry.rank[0], math.inf), None
                 insort(self._entries, entry)
                 self._grant_core()
@@ -95,6 +102,12 @@ class CoreQueue:
         with self._lock:
             return len({entry.scan for entry in self._entries if entry.scan}) > 1
 
+    def set_memory_shortage(self, has_shortage: bool) -> None:
+        with self._lock:
+            if has_shortage != self._has_memory_shortage:
+                self._has_memory_shortage = has_shortage
+                self._grant_core()
+
     def set_blocked(self, entry: QueueEntry, is_blocked: bool) -> None:
         with self._lock:
             entry.is_blocked = is_blocked
@@ -108,6 +121,7 @@ class CoreQueue:
             entry.may_proceed.wait()
             entry.waited_seconds += time.perf_counter() - start_time
         entry.check_cancellation()
+        entry.has_started = True
 
     def _grant_core(self) -> None:
         entries = [entry for entry in self._entries if not entry.is_blocked]
@@ -120,6 +134,11 @@ class CoreQueue:
 
     def _choose_entry(self, entries: list[QueueEntry]) -> QueueEntry:
         first = chosen = entries[0]
+        if self._has_memory_shortage and (started := [x for x in entries if x.has_started]):
+            if len({entry.rank[0] for entry in started}) >= _MAXIMUM_STARTED_PRIORITY_COUNT:
+                first = started[0]
+            peers = [entry for entry in started if entry.rank[0] == first.rank[0]]
+            return self._running if self._running in peers else next(iter(peers), first)
         if (leader := first.scan) is None:
             return first
         last = leader

@@ -26,11 +26,10 @@ from fewround.passes.registry import decode_request, inspect_request
 from fewround.passes.row_cache import RowCache
 from fewround.passes.row_hashes import HashRequest
 from fewround.passes.scoring.scores import OutputWriteError, ScoresRequest
-from fewround.passes.shared_cache import SharedCache
 from fewround.passes.zone_rules import add_zone_rules
 from fewround.protocol.aggregate import Aggregate, pack_result
 from fewround.protocol.exchange import Request
-from fewround.protocol.messages import Contribution, RowRange, Task, TaskFailure, count_rows
+from fewround.protocol.messages import Contribution, Task, TaskFailure, count_rows
 from fewround.segments.buffers import BufferDamagedError
 from fewround.worker.engine import IDLE_RANK, PREPARATION_JOB_ID, EngineSettings, describe_error
 from fewround.worker.priority import CoreQueue, QueueEntry, ScanProgress
@@ -41,6 +40,7 @@ from fewround.worker.segments.records import SegmentRecord
 from fewround.worker.segments.task_memory import MemoryLock, TaskMemory
 from fewround.worker.segments.task_segments import TaskSegments
 from fewround.worker.task_rows import TaskRows
+from fewround.worker.working_memory import RowCaches, WorkingMemory
 
 # A job's core stays idle this long for its next task, if only jobs of lower priority wait. A batch
 # of theirs cannot be interrupted, so it would delay every exchange. See journal/priority.md.
@@ -68,15 +68,14 @@ class TaskRunner:
         self._get_key = partial(read_sketch_key, settings.sketch_key_file)
         self._worker_name, self._outputs = settings.worker_name, settings.open_output_directory()
         self._reader = reader
-        self._shared_cache = SharedCache()
-        self._segments = SegmentCache(reader, settings.create_store())
+        self._segments = SegmentCache(reader, settings.create_store(), settings.allowance_bytes)
         self._packer = SegmentPacker(self._segments, settings.build_bytes)
         self._queue = CoreQueue()
         self._memory_lock = MemoryLock()
         # Paused tasks keep their threads, so with a limit the first entry could have none.
         self._executor = ThreadPoolExecutor(sys.maxsize)
-        # By job id and row ranges.
-        self._row_caches: defaultdict[str, dict[tuple[RowRange, ...], RowCache]] = defaultdict(dict)
+        self._row_caches = RowCaches()
+        self._working_memory = WorkingMemory(self._segments, self._queue, self._row_caches)
         self._held_keys: defaultdict[str, set[Hashable]] = defaultdict(set)  # by job id
         self._reserved_entries: dict[str, list[QueueEntry]] = {}  # by job id
         self._quiet_entries: defaultdict[str, list[QueueEntry]] = defaultdict(list)  # by job id
@@ -88,8 +87,7 @@ class TaskRunner:
         self._last_block_ids: dict[str, set[str]] = {}  # by dataset, of the last job that ended
 
     def retain_jobs(self, job_ids: Set[str]) -> None:
-        for job_id in self._row_caches.keys() - job_ids:
-            del self._row_caches[job_id]
+        self._row_caches.retain_jobs(job_ids)
         for job_id in self._held_keys.keys() - job_ids:
             del self._held_keys[job_id]
         for job_id in self._scans.keys() - job_ids:
@@ -223,29 +221,37 @@ class TaskRunner:
             task.borrowed_block_ids,
             task.new_block_ids,
         )
-        cache = RowCache(self._shared_cache)
-        cache = self._row_caches[task.token.job_id].setdefault(ranges, cache)
+        self._row_caches.add_job(job_id := task.token.job_id)
         return asyncio.wrap_future(
             self._executor.submit(
-                self._compute_aggregate, request, rows, cache, self._held_keys[task.token.job_id]
+                self._compute_aggregate, request, rows, job_id, self._held_keys[job_id]
             )
         )
 
     def _compute_aggregate(
-        self, request: Request[Any], rows: TaskRows, cache: RowCache, held_keys: set[Hashable]
+        self, request: Request[Any], rows: TaskRows, job_id: str, held_keys: set[Hashable]
     ) -> tuple[Aggregate, int]:
         """Return the result and its `Contribution.saved_row_count`."""
         entry, wait_for_core = rows.entry, rows.check_interrupt
         lock = None if request.is_idle_work else self._memory_lock
         memory = TaskMemory(lock, entry, self._segments.reserve_memory)
 
-        def check_interrupt() -> None:
+        def wait_for_turn() -> None:
             may_pause = request.waits_for_core and not memory.has_lock
             wait_for_core() if may_pause else entry.check_cancellation()
 
+        def check_interrupt() -> None:
+            self._working_memory.update_charge()
+            wait_for_turn()
+
         rows = replace(rows, check_interrupt=check_interrupt)
         try:
-            with memory.activate(rows.guard_disk), self._segments.activate():
+            wait_for_turn()  # until then, the task's `RowCache` may be evicted
+            with (
+                self._row_caches.use_cache(job_id, rows.ranges) as cache,
+                memory.activate(rows.guard_disk),
+                self._segments.activate(),
+            ):
                 rows.check_interrupt()
                 if isinstance(request, PackRequest):
                     return self._pack_rows(request, rows, cache), 0

@@ -1,6 +1,5 @@
 """Builds one core's segments: from a commit's batches, from files, and from other segments."""
 
-import ctypes
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -13,6 +12,7 @@ import structlog
 from fewround.blocks.reading.reader import BlockUnavailableError
 from fewround.columns.memory import POOL
 from fewround.columns.rare_rows import view_compactly
+from fewround.node import trim_heap
 from fewround.passes.pack_request import PackRequest
 from fewround.passes.row_hashes import HashResult
 from fewround.passes.segment_selection import RemainingRows
@@ -127,7 +127,7 @@ class SegmentPacker:
         if time.monotonic() - self._scratch_time > SCRATCH_SECONDS / 2:
             self._scratch = None
             POOL.release_memory(min(self.cache.count_free_bytes(), _RETAINED_POOL_BYTES))
-            ctypes.CDLL(None).malloc_trim(0)
+            trim_heap()
 
 
 class _GroupWriter:

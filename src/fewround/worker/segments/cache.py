@@ -46,6 +46,7 @@ _RECORD_NAME = "record"
 _BUFFER_NAMES = "main", "sparse", "former-sparse"
 _RESIDENT_SHARE = 7 / 8  # of the cache, so that the columns of a night's rows still fit
 _PLAN_SHARE = 3 / 4  # of what segments and reservations leave, for the same reason
+_WORKING_SHARE = 1 / 2  # of the cache; the rest is the margin for the running task
 _BUILD_ALLOWANCE_BYTES = 2**29  # beside the cache, for all reservations of a core
 _TABLE_ALLOWANCE_BYTES = 2**28  # of those; unlike a builder, a pass uses all that it reserves
 
@@ -64,11 +65,13 @@ class NewSegment:
 class SegmentCache(MemoryAccount):
     """The account of the column cache's capacity.
 
-    Reservations precede resident segments, those the kernels' plans, and those the columns.
+    Working memory precedes resident segments, those the kernels' plans, and those the columns.
     """
 
-    def __init__(self, reader: BlockReader, store: DerivedStore) -> None:
+    def __init__(self, reader: BlockReader, store: DerivedStore, allowance_bytes: int) -> None:
+        """Working memory beyond `allowance_bytes` takes the cache's space."""
         super().__init__()
+        self._allowance_bytes, self._working_bytes = allowance_bytes, 0
         self._reader = reader
         self.store = store
         self._records: dict[str, SegmentRecord] = {}  # of the store, by id
@@ -154,8 +157,40 @@ class SegmentCache(MemoryAccount):
         return max(self._reader.cache.capacity_bytes - self._reader.cache.used_bytes, 0)
 
     def count_unreserved_bytes(self) -> int:
-        """Return what another builder can reserve without an eviction."""
-        return self.count_free_bytes() + max(_BUILD_ALLOWANCE_BYTES - sum(self._reservations), 0)
+        """Return what another builder can reserve without an eviction.
+
+        It omits the measured working memory, which includes the buffers that the builder reuses.
+        """
+        cache, reserved_bytes = self._reader.cache, sum(self._reservations)
+        segment_bytes = min(self._count_open_bytes(), self._count_allowed_bytes())
+        plan_bytes = max(self.part_cache.count_bytes() - UNCHARGED_CACHE_BYTES, 0)
+        free_bytes = max(cache.total_bytes - cache.used_bytes - segment_bytes - plan_bytes, 0)
+        return max(free_bytes + _BUILD_ALLOWANCE_BYTES - reserved_bytes, 0)
+
+    def count_cached_bytes(self) -> int:
+        """Return the size of the columns, segments and plans that are in memory."""
+        segment_bytes = sum(file.count_loaded_bytes() for file in self._list_files())
+        return self._reader.cache.used_bytes + segment_bytes + self.part_cache.count_bytes()
+
+    def compute_working_limit(self) -> int:
+        """Return the working memory above which the core has a shortage.
+
+        Apart from reservations, it may take half of the cache's space that no segment needs.
+        """
+        total_bytes = self._reader.cache.total_bytes
+        free_bytes = max(total_bytes - self._count_open_bytes(), 0)
+        cache_bytes = min(sum(self._reservations) + free_bytes // 2, _WORKING_SHARE * total_bytes)
+        return self._allowance_bytes + int(cache_bytes)
+
+    def charge_working_memory(self, byte_count: int) -> None:
+        """`byte_count` is measured, so it includes the allocated part of each reservation."""
+        former_bytes, self._working_bytes = self._count_reserved_bytes(), byte_count
+        if self._count_reserved_bytes() != former_bytes:
+            self._divide_memory()
+        free_bytes = self._reader.cache.total_bytes + self._allowance_bytes - byte_count
+        in_memory = [item for item in list(self._open.values()) if item.record.is_in_memory]
+        while in_memory and self._count_resident_bytes() > free_bytes:
+            self._close_segment(in_memory.pop().record.id)  # its files are read instead
 
     def count_available_bytes(self) -> int:
         """A pass evicts no segment, which the next pass would have to read again."""
@@ -334,12 +369,16 @@ class SegmentCache(MemoryAccount):
     def _count_resident_bytes(self) -> int:
         return _count_bytes(self._list_files())
 
+    def _count_open_bytes(self) -> int:
+        return sum(file.total_bytes for file in self._list_files())
+
     def _count_reserved_bytes(self) -> int:
         return max(-self._count_unused_allowance(), 0)
 
     def _count_unused_allowance(self) -> int:
-        """It is negative if the reservations take bytes of the cache."""
+        """It is negative if working memory takes bytes of the cache."""
         return min(
+            self._allowance_bytes - self._working_bytes,
             _BUILD_ALLOWANCE_BYTES - sum(self._reservations),
             _TABLE_ALLOWANCE_BYTES - sum(self._table_reservations),
         )

@@ -117,6 +117,12 @@ class BufferFile(Sequence[Any]):
     def resident_bytes(self) -> int:
         return self.total_bytes - self.missing_bytes
 
+    def count_loaded_bytes(self) -> int:
+        """Return `resident_bytes` without the arrays that have not been read yet."""
+        pending = [list(item.arrays.items()) for item in self._residents if not item.is_loaded]
+        unread = (stored for items in pending for stored, array in items if array is None)
+        return self.resident_bytes - _count_bytes(unread)
+
     def limit_arrays(self, limit_bytes: int) -> None:
         """Choose resident arrays of at most `limit_bytes`. A task keeps those that it is using."""
         if limit_bytes == self._limit_bytes:
