@@ -7,10 +7,11 @@ Each of two workers owns --rows of them, and has the other's as replicas. A work
 
 import contextlib
 import functools
+import random
 import sys
 import threading
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
@@ -25,6 +26,7 @@ from fewround import Client
 
 MONTH_COUNT, LATE_MONTH_COUNT, POLICY_COUNT = 36, 12, 100_000  # policies in each file
 HOURS_PER_MONTH, LAPSE_RATE, NOTE_LENGTH = 730, 0.03, 600
+LOAD_SECONDS = 30
 TERMS = "C(region) + age + value"
 MODELS = {
     "frequency": (f"claims ~ {TERMS}", {"exposure": "exposure"}),
@@ -80,8 +82,8 @@ def write_series(directory, flag_count, part):
         policies["value"][is_new] = generator.integers(100, 6000, is_new.sum())
 
 
-def link_stage(directory, data_root, worker_count):
-    for source in directory.rglob("*.parquet"):
+def link_stage(directory, data_root, worker_count, pattern="*/*"):
+    for source in directory.glob(pattern):
         for index in range(worker_count):
             target = data_root / f"worker-{index}" / DATASET / source.relative_to(directory)
             target.parent.mkdir(parents=True, exist_ok=True)
@@ -127,7 +129,31 @@ class Monitor:
         return results[0]
 
 
-def run_cases(workers, monitor, directory, row_count):
+@contextlib.contextmanager
+def run_clients(config, client_count, row_count):
+    """Each client fits new formulas until the context ends. The last fits are then awaited."""
+    is_stopped = threading.Event()
+
+    def fit_models(seed):
+        generator, client = random.Random(seed), Client(config, on_notice=lambda _: None)
+        fit_count = 0
+        while not is_stopped.is_set():
+            formula = f"claims ~ {TERMS} + I(age > {generator.uniform(25, 75)})"
+            fit = client.fit(DATASET, formula, exposure="exposure", delay_timeout=3600)
+            assert fit.document["row_count"] == row_count, fit.document["row_count"]
+            fit_count += 1
+        return fit_count
+
+    with ThreadPoolExecutor(client_count) as executor:
+        fit_counts = executor.map(fit_models, range(client_count))
+        try:
+            yield
+        finally:
+            is_stopped.set()
+        print(f"{client_count} clients have completed {sum(fit_counts)} fits", flush=True)
+
+
+def run_cases(workers, monitor, directory, row_count, client_count):
     client, worker_count = Client(workers.cluster.config), len(workers.processes)
 
     def run_fit(case, function):
@@ -149,6 +175,19 @@ def run_cases(workers, monitor, directory, row_count):
     monitor.run_case("commit of late claims", lambda: client.commit_dataset(DATASET, **options))
     for name in ("rate", "frequency"):
         run_fit(f"refit: {name}", functools.partial(client.refit, fits[name], max_rate_change=0.05))
+
+    def run_busy_night():
+        """The delivery undoes the late claims. The last worker is paused for two minutes."""
+        with run_clients(workers.cluster.config, client_count, row_count):
+            time.sleep(LOAD_SECONDS)
+            link_stage(directory / "base", directory / "data", worker_count, "month=2025-*/*")
+            client.commit_dataset(DATASET, **options)
+            time.sleep(LOAD_SECONDS)
+            workers.processes[-1].suspend()
+            time.sleep(4 * LOAD_SECONDS)
+            workers.processes[-1].resume()
+
+    monitor.run_case("many clients, night, pause", run_busy_night)
     if worker_count > 1:
         workers.processes.pop().terminate()
         for name in ("frequency", "retention", "months"):
@@ -158,7 +197,9 @@ def run_cases(workers, monitor, directory, row_count):
 def main():
     parser = create_parser(__doc__, 400_000_000)
     parser.add_argument("--flags", type=int, default=0, help="each is true for 1%% of the policies")
+    parser.add_argument("--clients", type=int, default=20, help="that fit models during a night")
     parser.add_argument("--cap-gib", type=float, default=3.5)
+    parser.add_argument("--disk-cache-bytes", type=int, help="replicas lack segments if it is low")
     parser.set_defaults(workers=2, cores=3)
     arguments = parser.parse_args()
     part_count = round(arguments.workers * arguments.rows / MONTH_COUNT / POLICY_COUNT)
@@ -169,9 +210,12 @@ def main():
             with ProcessPoolExecutor(pa.cpu_count(), get_context("spawn")) as executor:
                 list(executor.map(write, range(part_count)))
         link_stage(directory / "base", directory / "data", arguments.workers)
-        with start_workers(directory / "data", 1, cache_bytes=2**31) as workers:
+        caches = {"cache_bytes": 2**31, "disk_cache_bytes": arguments.disk_cache_bytes}
+        settings = {name: value for name, value in caches.items() if value is not None}
+        with start_workers(directory / "data", 1, **settings) as workers:
             monitor = Monitor(workers, arguments.cap_gib * 2**30)
-            run_cases(workers, monitor, directory, part_count * MONTH_COUNT * POLICY_COUNT)
+            row_count = part_count * MONTH_COUNT * POLICY_COUNT
+            run_cases(workers, monitor, directory, row_count, arguments.clients)
 
 
 if __name__ == "__main__":
