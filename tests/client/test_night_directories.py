@@ -53,3 +53,14 @@ def test_damaged_held_result_is_refused(tmp_path):
     path.write_bytes(path.read_bytes()[:-1])
     with pytest.raises(ClientError, match="not a complete fit"):
         list_nights(tmp_path)
+
+
+@pytest.mark.parametrize("has_records", [False, True])
+def test_keep_count_never_omits_the_latest_published_night(tmp_path, has_records):
+    for night in (1, 2):
+        write_fit(tmp_path / f"{night}.json", night)
+    for night in (3, 4, 5):
+        write_fit(tmp_path / (f".{night}.json" if has_records else f".held/{night}"), night)
+    for night in range(1, 6) if has_records else ():
+        (tmp_path / f".{night}.inputs").touch()
+    assert [item["delivery"] for item in read_new_nights(tmp_path, [], 2)] == list("2345")

@@ -79,7 +79,7 @@ def read_new_nights(
             time = fit["manifest"].get("submitted_at")
             times[name] = time if isinstance(time, float | int) else 0  # the import refuses it
             confirmed_ids.update(_list_published_jobs(directory, name, fit))
-    for name in sorted(times, key=times.__getitem__)[-(keep_count or len(times)) :]:
+    for name in _select_kept_names(sorted(times, key=times.__getitem__), files, keep_count):
         text, fit = _read_fit(paths[name])
         is_confirmed = bool(fit and fit.get("job_id") in confirmed_ids)
         is_published = is_confirmed or paths[name].name == f"{name}.json"
@@ -106,7 +106,7 @@ def _read_script_nights(
         bound = split_night_name(latest["night"] or latest["delivery"])
         names = [name for name in names if split_night_name(name) > bound]
     has_recorded_result = any(f"{name}.json" in files for name in recorded)
-    for name in names[-keep_count:] if keep_count else names:
+    for name in _select_kept_names(names, files, keep_count):
         is_published, is_recorded = f"{name}.json" in files, name in recorded_names
         is_known = name in known and (not is_published or known[name]["status"] == "published")
         is_later = has_recorded_result or split_night_name(name) > split_night_name(recorded[0])
@@ -125,6 +125,14 @@ def _read_script_nights(
             yield night | {"content": text}
         elif commit and not is_published:
             yield night | {"commit": commit}
+
+
+def _select_kept_names(names: list[str], files: set[str], keep_count: int | None) -> list[str]:
+    """Return the last `keep_count` nights, and always the latest published one and all after it."""
+    published = [index for index, name in enumerate(names) if f"{name}.json" in files]
+    if not (keep_count and published):
+        return names
+    return names[min(published[-1], max(len(names) - keep_count, 0)) :]
 
 
 def _create_damage_error(path: Path) -> ClientError:
