@@ -298,6 +298,22 @@ def test_retry_waits_for_the_failed_night_between_it_and_a_finished_one(director
     assert list(list_blocks(directory)) == [path]
 
 
+@pytest.mark.parametrize("previous", ["n1", None])
+def test_retry_is_refused_after_a_later_night_that_skipped_it(directory, previous):
+    def write_night(name, previous):
+        with DeliveryWriter(directory, "claims", name, previous=previous) as writer:
+            writer.remove_files("month=1/*")
+            return writer.write_table(TABLE, "month=1")
+
+    write_night("n1", None)
+    path = write_night("n3", previous)
+    with pytest.raises(ValueError, match="discard this one"):
+        write_night("n2", previous)
+    assert list(list_blocks(directory)) == [path]
+    path = write_night("n0", "n3")  # it states its order
+    assert list(list_blocks(directory)) == [path]
+
+
 def test_nights_of_another_program_between_writers_are_no_obstacle(directory):
     for night in (8, 10, 12):
         writer, path = open_night(directory, night)

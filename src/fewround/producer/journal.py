@@ -84,10 +84,10 @@ class Journal:
         return self._load_delivery_plans(later)
 
     def list_detached_plans(self, previous: str | None) -> list[Plan]:
-        """Return the plans that may follow this delivery, through one that is not finished.
+        """Return the plans that may follow this delivery, although their `previous` omits it.
 
-        Their chain of `previous` ends at a name without a journal, and their names do not show
-        that they are earlier.
+        Either their names sort later, or those do not show that they are earlier, and their chain
+        of `previous` ends at a name without a journal.
         """
         predecessors = self._read_predecessors()
 
@@ -97,16 +97,16 @@ class Journal:
                 names.append(remaining.pop(name))
             return names
 
-        def is_earlier(name: str) -> bool:
-            is_ordered = has_same_form(name, self._name)
-            return is_ordered and split_night_name(name) < split_night_name(self._name)
-
         linked = {None, self._name, *list_chain(previous)}
-        return self._load_delivery_plans(
-            name
-            for name in predecessors.keys() - linked
-            if not is_earlier(name) and linked.isdisjoint(list_chain(name))
-        )
+        ordered = (name for name in linked if name and has_same_form(name, self._name))
+        latest = max(map(split_night_name, ordered))
+
+        def is_detached(name: str) -> bool:
+            if not has_same_form(name, self._name):
+                return linked.isdisjoint(list_chain(name))
+            return split_night_name(name) > latest and self._name not in list_chain(name)
+
+        return self._load_delivery_plans(filter(is_detached, predecessors.keys() - linked))
 
     def _read_predecessors(self) -> dict[str, str | None]:
         """Return the `previous` of each other finished delivery, by its name."""

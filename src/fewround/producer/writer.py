@@ -309,9 +309,10 @@ class DeliveryWriter:
             if match_globs(globs, paths) or match_globs(other_globs, self._added_files):
                 raise ValueError(
                     f"Delivery {delivery.name!r} changes the same files as {self._header.name!r}, "
-                    "and may be the later one, but the deliveries between them are not finished. "
-                    "Write those first, the latest first. If it is an earlier, committed "
-                    f"delivery, delete {JOURNAL_DIRECTORY}/{delivery.name}."
+                    "and may be the later one, but no chain of `previous` links them. If "
+                    "deliveries between them have failed, write those first, the latest first. "
+                    "If it was written in place of this one, discard this one. If it is an "
+                    f"earlier, committed delivery, delete {JOURNAL_DIRECTORY}/{delivery.name}."
                 )
 
     def _select_removed_paths(self, globs: tuple[str, ...]) -> list[str]:
