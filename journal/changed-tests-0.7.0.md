@@ -215,3 +215,8 @@ These changed without an entry, and are no weaker:
 ## A race in a new test
 
 - `test_restored_job_leaves_one_output_if_a_worker_missed_its_end` started the absent worker with the restore, so the job could complete before its cancellation. That worker now stays down until then. Its assertions are the same. Nobody else has checked this change.
+
+## The unit of a severity
+
+- `MEAN_COSTS` in `tests/programs/attachments/test_claim_roles.py` has `amount / paid / 1` for `amount / paid`, because a divisor with another name than the
+  frequency's count [must be stated to count claims](bugs/prices/mean-per-another-unit.md). A new test requires the refusal of the former response.

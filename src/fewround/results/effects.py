@@ -14,7 +14,14 @@ from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, create_column, list_columns, reads_attachment
 from fewround.expressions.operands import EvaluationError
 from fewround.model.average_levels import AVERAGE_LEVEL, find_open_factors, has_average_level
-from fewround.model.design.design import Design, Factor, Term, Variable, restore_cells
+from fewround.model.design.design import (
+    Design,
+    Factor,
+    Term,
+    Variable,
+    add_single_level_terms,
+    restore_cells,
+)
 from fewround.model.design.design_matrix import NO_LEVEL, create_design_matrix, tabulate_term
 from fewround.model.design.periods import map_later_periods
 from fewround.model.design.saved import load_model
@@ -82,7 +89,7 @@ class FittedModel:
     def __init__(self, fit: FitResult, evaluations: Sequence[EvaluationResult] = ()) -> None:
         check_evaluations(fit, evaluations)
         design, self.coefficients = load_model(fit)
-        design = restore_cells(design)
+        design = add_single_level_terms(restore_cells(design))
         self.design, self._derived = derive_columns(merge_factors(design))
         self._integer_names = list_integer_columns(design, self._derived)
         self.ratio_name = RATIO_NAMES.get(str(fit.model.link))

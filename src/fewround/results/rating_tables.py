@@ -21,6 +21,7 @@ from fewround.model.design.design import (
     Factor,
     Term,
     Variable,
+    add_single_level_terms,
     has_basis_column,
     restore_cells,
 )
@@ -64,7 +65,7 @@ class RatingTable:
 def list_rating_tables(fit: FitResult) -> list[RatingTable]:
     """Return a table for each of the design's terms, in order, and then those of the offset."""
     design, coefficients = load_model(fit)
-    design = restore_cells(design)
+    design = add_single_level_terms(restore_cells(design))
     errors = np.array([entry.standard_error or 0.0 for entry in fit.coefficients])
     tables = []
     for term in design.terms:

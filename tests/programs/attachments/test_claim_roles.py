@@ -32,7 +32,7 @@ TOTALS = [
 ]
 MEAN_COSTS = [
     ("I(amount / claims)", {"weights": "claims", "offset": "log(value)"}),
-    ("I(minimum(amount / paid, 900))", {"weights": "paid", "offset": "log(value)"}),
+    ("I(minimum(amount / paid / 1, 900))", {"weights": "paid", "offset": "log(value)"}),
     ("I(amount / 1)", {"offset": "log(value)"}),
     ("I(amount / 1)", {"offset": f"log({RELATIVITY})"}),
 ]
@@ -88,6 +88,13 @@ def test_product_with_the_cost_of_one_claim_is_accepted(frequency):
         assert tariff.predict(ROWS).sum() == pytest.approx(expected, 1e-3)
 
 
+def test_total_with_the_count_as_its_exposure_prices_one_claim():
+    count, cost = fit_frequency(*FREQUENCIES[0]), fit_severity("amount", {"exposure": "claims"})
+    formula, models = "I(predict(n) * predict(c, exposure=1)) ~ cover", {"n": count, "c": cost}
+    tariff = fewround.fit(ROWS, formula, models=models)
+    assert tariff.predict(ROWS).sum() == pytest.approx(ROWS.amount.sum(), 0.03)
+
+
 def test_stored_total_is_not_the_cost_of_one_claim():
     rows = ROWS.assign(capped=ROWS.amount.clip(upper=500))
     frequency = fewround.fit(rows, "claims ~ cover", exposure="years")
@@ -111,6 +118,7 @@ def test_stored_total_is_not_the_cost_of_one_claim():
         ("minimum(amount, 900)", {"weights": "years"}),
         ("I(amount / value)", {}),
         ("amount", {"offset": f"log({RELATIVITY})"}),
+        ("amount", {"weights": "claims > 0"}),
     ],
 )
 def test_export_refuses_a_severity_of_a_stored_total(response, options):
@@ -120,6 +128,38 @@ def test_export_refuses_a_severity_of_a_stored_total(response, options):
             export(severity)
     with pytest.raises(RefusalError, match="may be the total of a row's claims"):
         frequency.get_rating_tables(severity=severity)
+    models, cost = {"count": frequency, "cost": severity}, "predict(cost, exposure=1)"
+    for response in (f"predict(count) * {cost}", f"20 + ({cost} + 5) * 1.1 * predict(count) / 2"):
+        with pytest.raises(RefusalError, match="may be the total of a row's claims"):
+            fewround.fit(ROWS, f"I({response}) ~ cover", models=models)
+    for response in (f"predict(count) + {cost}", f"predict(count) * {cost} / predict(count)"):
+        fewround.fit(ROWS, f"I({response}) ~ cover", models=models)
+
+
+@pytest.mark.parametrize("unit", ["years", "value", "paid"])
+def test_mean_per_another_unit_is_not_the_cost_of_one_claim(unit):
+    frequency = fit_frequency(*FREQUENCIES[0])
+    severity = fit_severity(f"I(amount / {unit})", {"weights": unit})
+    models, roles = {"count": frequency, "cost": severity}, {"amount": "amount"}
+    calls = [
+        lambda: frequency.render_sql(severity),
+        lambda: frequency.get_rating_tables(severity=severity),
+        lambda: fewround.fit(ROWS, "I(predict(count) * predict(cost)) ~ 1", models=models),
+        lambda: fewround.evaluate(frequency, ROWS.drop(columns="paid"), severity=severity, **roles),
+    ]
+    for call in calls:
+        with pytest.raises(RefusalError, match=f"a mean per unit of {unit}"):
+            call()
+    if unit == "paid":  # the rows show that it is the count
+        expected = fewround.evaluate(frequency, ROWS, severity=severity, **roles)["expected"]
+        assert expected == pytest.approx(ROWS.amount.sum(), 1e-3)
+
+
+def test_probability_of_a_claim_is_not_the_exposure_of_a_severity():
+    occurrences = fewround.fit(ROWS, "I(claims > 0) ~ cover", family="binomial")
+    with pytest.raises(RefusalError, match="predicts only whether"):
+        occurrences.render_sql(fit_severity("amount", {"exposure": "claims"}))
+    assert occurrences.render_sql(fit_severity("amount", {}))
 
 
 def test_export_refuses_a_total_after_a_probability_and_a_count():

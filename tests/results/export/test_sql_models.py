@@ -198,3 +198,13 @@ def test_names_that_sql_confuses_are_refused():
         fit.render_sql()
     with pytest.raises(RefusalError, match="another name"):
         fewround.fit(TABLE, "claims ~ age").render_sql(column="AGE")
+
+
+@pytest.mark.parametrize("formula", ["area", "area * fuel", "area:x + cut(age, [0, 500])"])
+@pytest.mark.parametrize("decimals", [None, 9])
+def test_factor_with_one_level_prices_no_other_label(check_query, formula, decimals):
+    rows = pa.table({"area": ["A"] * 6, "fuel": ["a", "b"] * 3, "age": [30] * 6, "x": [1, 2] * 3})
+    fit = fewround.fit(rows.append_column("y", [[1, 2, 3] * 2]), f"y ~ {formula}")
+    table = pa.table({"area": ["A", "B", None], "fuel": ["a"] * 3, "age": [30] * 3, "x": [1] * 3})
+    check_query(fit.render_sql(decimals=decimals), table, predict_each_row(fit, table), 1e-7)
+    assert np.isnan(predict_each_row(fit, table)[1:]).all()

@@ -53,7 +53,7 @@ def find_exposure_columns(design: Design) -> set[str]:
     roles = design.roles
     if roles.exposure:
         return set(list_columns(roles.exposure.expression))
-    if roles.offset is None or _has_stated_unit(design, set()):
+    if roles.offset is None or _has_stated_unit(design, set(_list_weight_columns(design))):
         return set()
     return _find_scaling_columns(roles.offset.expression)
 
@@ -106,20 +106,50 @@ def _find_scaling_columns(node: Expression) -> set[str]:
     return set[str]().union(*map(_find_scaling_columns, arguments[node.operator == "where" :]))
 
 
-def _has_stated_unit(design: Design, counts: set[str]) -> bool:
-    """Return whether the response is divided by 1, by its weights, or by the claim `counts`.
+def _list_weight_columns(design: Design) -> list[str]:
+    weights = design.roles.weights
+    return list(list_columns(weights.expression)) if weights else []
+
+
+def _list_divisors(design: Design) -> list[Expression]:
+    response = design.roles.response
+    nodes = iterate_nodes([response.expression] if response else [])
+    return [node.arguments[1] for node in nodes if node.operator == "divide"]
+
+
+def _has_stated_unit(design: Design, units: set[str]) -> bool:
+    """Return whether the response is divided by 1, by the columns `units`, or by weights of them.
 
     Another divisor, such as a price index, says nothing about the exposure or the claim count.
     """
-    response, weights = design.roles.response, design.roles.weights
-    weight_names = set(list_columns(weights.expression) if weights else ())
-    for node in iterate_nodes([response.expression] if response else []):
-        if node.operator == "divide":
-            names = set(list_columns(node.arguments[1]))
-            is_weighted = bool(weight_names) and weight_names <= names
-            if node.arguments[1] == ONE or is_weighted or (names and names <= counts):
-                return True
+    weight_names = set(_list_weight_columns(design))
+    for divisor in _list_divisors(design):
+        names = set(list_columns(divisor))
+        is_weighted = bool(weight_names & units) and weight_names <= names
+        if divisor == ONE or is_weighted or (names and names <= units):
+            return True
     return False
+
+
+def find_other_unit(severity: Design, counts: set[str]) -> Input | None:
+    """Return the weights if the response is a mean per unit of them, and they are not `counts`.
+
+    They may be another table's claim count, or years, or a premium.
+    """
+    is_mean = _has_stated_unit(severity, set(_list_weight_columns(severity)))
+    return severity.roles.weights if is_mean and not _has_stated_unit(severity, counts) else None
+
+
+def create_unit_refusal(severity: Design, unit: Input) -> RefusalError:
+    """Return the refusal for a result of `find_other_unit`."""
+    assert severity.roles.response is not None
+    message = (
+        f"The severity model's response {severity.roles.response.name} is a mean per unit of"
+        f" {unit.name}, which is not the frequency model's claim count. If it is the cost of one"
+        f" claim, state that with a further divisor of 1, as in I(amount / {unit.name} / 1)."
+        " Otherwise divide by the claim count instead."
+    )
+    return _create_refusal(message, unit)
 
 
 def check_product_roles(frequency: Design, severity: Design) -> None:
@@ -131,6 +161,18 @@ def check_product_roles(frequency: Design, severity: Design) -> None:
             problem = f"The first fit multiplies by {item.name}, which a later one predicts."
             raise _create_refusal(f"{problem} {_ORDER_REMEDY}", item)
     item, is_count = second.exposure, find_exposure_columns(severity) <= counts
+    if (
+        item
+        and is_count
+        and first.response
+        and not _find_scaling_columns(first.response.expression)
+    ):
+        message = (
+            f"A later fit has the exposure {item.name}, and the first fit predicts only whether"
+            f" {first.response.name}. Fit the later one to the total of such rows, without an"
+            " exposure."
+        )
+        raise _create_refusal(message, item)
     if item and not (is_count or is_same_input(first.exposure, item)):
         problem = (
             f"A later fit has the exposure {item.name}, which the product would omit, and which the"
@@ -145,8 +187,9 @@ def check_product_roles(frequency: Design, severity: Design) -> None:
             " the product would count it twice. Give it the claim count as its exposure instead."
         )
         raise _create_refusal(message, item)
-    is_per_claim = (second.exposure and is_count) or _has_stated_unit(severity, counts)
-    if item and _find_scaling_columns(item.expression) and not is_per_claim:
+    is_mean = _has_stated_unit(severity, counts) or bool(find_other_unit(severity, counts))
+    is_mean |= bool(second.exposure) and is_count
+    if item and _find_scaling_columns(item.expression) and not is_mean:
         problem = (
             f"The severity model's offset {item.name} may contain the observed claim count, which"
             " the product would count twice."
@@ -160,25 +203,30 @@ def check_product_roles(frequency: Design, severity: Design) -> None:
                 " which is unknown when a premium is predicted. Remove it from the model."
             )
             raise _create_refusal(message, item)
-    if second.response and not (is_per_claim or _excludes_totals(frequency, severity, counts)):
+    check_claim_unit(frequency, severity)
+
+
+def check_claim_unit(frequency: Design, severity: Design) -> None:
+    """Refuse a `severity` that may be a total, or a mean per another unit than one claim.
+
+    A probability is no count and no total. Weights of the count state that the response is a mean.
+    """
+    roles, counts = severity.roles, find_outcome_columns(frequency)
+    families = frequency.specification.family, severity.specification.family
+    if roles.response is None or "binomial" in families or _has_stated_unit(severity, counts):
+        return
+    if roles.exposure and find_exposure_columns(severity) <= counts:
+        return
+    if unit := find_other_unit(severity, counts):
+        raise create_unit_refusal(severity, unit)
+    if roles.weights and counts & _find_scaling_columns(roles.weights.expression):
+        return
+    if not (roles.where and _selects_single_claims(roles.where.expression, counts)):
         problem = (
-            f"The severity model's response {second.response.name} may be the total of a row's"
+            f"The severity model's response {roles.response.name} may be the total of a row's"
             " claims, which the product would multiply by their number again."
         )
-        raise _create_refusal(f"{problem} {_SEVERITY_REMEDY}", second.response)
-
-
-def _excludes_totals(frequency: Design, severity: Design, counts: set[str]) -> bool:
-    """Return whether a response without a divisor cannot be multiplied by `counts` twice.
-
-    A probability is no count and no total. Weights of `counts` state that the response is a mean.
-    """
-    if "binomial" in (frequency.specification.family, severity.specification.family):
-        return True
-    weights, where = severity.roles.weights, severity.roles.where
-    if weights and counts.intersection(list_columns(weights.expression)):
-        return True
-    return where is not None and _selects_single_claims(where.expression, counts)
+        raise _create_refusal(f"{problem} {_SEVERITY_REMEDY}", roles.response)
 
 
 def _selects_single_claims(condition: Expression, counts: set[str]) -> bool:

@@ -1,16 +1,19 @@
 """Refusals of a `predict()` whose exposure would be omitted, or counted twice."""
 
 import math
+from collections.abc import Callable
+from itertools import permutations, product
 
 from fewround.errors import RefusalError
 from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
 from fewround.model.design.claim_roles import (
+    check_claim_unit,
     find_exposure_columns,
     find_prediction_exposure,
     find_read_outcomes,
 )
 from fewround.model.design.design import Design, Input
-from fewround.model.design.predictions import load_component
+from fewround.model.design.predictions import load_component, read_component
 from fewround.model.families.families import get_family
 
 
@@ -51,6 +54,44 @@ def check_products(expression: Expression) -> None:
     if math.isnan(degree) or not is_product:
         for argument in expression.arguments:
             check_products(argument)
+
+
+def check_claim_units(expression: Expression) -> None:
+    """Refuse the product of a predicted count and one severity that may not price one claim."""
+    multipliers, divisors = _split_product(expression)
+    has_count = _count_predictions(expression, _is_count) > 0
+    if len(multipliers) > 1 and has_count and _count_predictions(expression, _is_severity) == 1:
+        for pair in permutations(map(_list_predictions, multipliers), 2):
+            for count, cost in product(filter(_is_count, pair[0]), filter(_is_severity, pair[1])):
+                check_claim_unit(
+                    *(read_component(str(x.constants[2])).design for x in (count, cost))
+                )
+    for factor in (*multipliers, *divisors):
+        for argument in () if factor.operator == "predict" else factor.arguments:
+            check_claim_units(argument)
+
+
+def _split_product(node: Expression) -> tuple[list[Expression], list[Expression]]:
+    """Return the multipliers and the divisors of `node`, none of which is a product."""
+    if node.operator not in ("multiply", "divide"):
+        return [node], []
+    first, second = map(_split_product, node.arguments)
+    multipliers, divisors = second if node.operator == "multiply" else second[::-1]
+    return first[0] + multipliers, first[1] + divisors
+
+
+def _count_predictions(node: Expression, is_selected: Callable[[Expression], bool]) -> int:
+    """Return the largest power that the selected predictions have in any summand of `node`."""
+    if node.operator == "predict":
+        return int(is_selected(node))
+    counts = [_count_predictions(argument, is_selected) for argument in node.arguments]
+    if node.operator == "divide":
+        return counts[0] - counts[1]
+    return sum(counts) if node.operator == "multiply" else max(counts, default=0)
+
+
+def _is_count(node: Expression) -> bool:
+    return load_component(node)[0].specification.family in ("poisson", "negative_binomial")
 
 
 def _list_predictions(expression: Expression) -> list[Expression]:

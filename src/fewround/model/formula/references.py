@@ -12,6 +12,7 @@ from fewround.model.design.encoding import create_scoring_design
 from fewround.model.design.predictions import load_component, read_component
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.formula.predicted_exposures import (
+    check_claim_units,
     check_outcomes_are_unused,
     check_products,
     check_unit_exposure,
@@ -33,6 +34,7 @@ def bind_references(expression: Expression, scope: ModelSpecification | None) ->
     bound = bind_node(expression)
     check_outcomes_are_unused(bound)
     check_products(bound)
+    check_claim_units(bound)
     return bound
 
 

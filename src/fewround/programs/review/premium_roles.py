@@ -14,7 +14,12 @@ from fewround.expressions.nodes import (
     list_summands,
     resolve_alternatives,
 )
-from fewround.model.design.claim_roles import is_same_input, split_response
+from fewround.model.design.claim_roles import (
+    create_unit_refusal,
+    find_other_unit,
+    is_same_input,
+    split_response,
+)
 from fewround.model.design.design import Design, Input, Roles
 from fewround.model.formula.parser import parse_role
 from fewround.programs.binding.column_statistics import profile_inputs
@@ -168,6 +173,16 @@ def _is_total(severity: Roles, amount: Input, count: Input, selection: Roles) ->
         return False
     logarithms = [create_call("log", divisor) for divisor in divisors]
     return not (logarithms and (yield from match_logarithms(logarithms, count, selection)))
+
+
+def check_mean_cost(severity: Design, count: Input, selection: Roles) -> Steps[None]:
+    """Refuse a mean per unit of its weights, unless those equal `count` in the evaluated rows."""
+    if unit := find_other_unit(severity, set(list_columns(count.expression))):
+        columns = (yield from profile_inputs(selection, [unit])).present_columns
+        logarithms = [create_call("log", unit.expression)]
+        is_present = set(list_columns(unit.expression)) <= set(map(str, columns))
+        if not (is_present and (yield from match_logarithms(logarithms, count, selection))):
+            raise create_unit_refusal(severity, unit)
 
 
 def check_single_claims(

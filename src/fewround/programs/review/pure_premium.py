@@ -17,6 +17,7 @@ from fewround.programs.review.leaks import (
 )
 from fewround.programs.review.merged_designs import add_offsets, merge_column_types, merge_terms
 from fewround.programs.review.premium_roles import (
+    check_mean_cost,
     check_single_claims,
     complete_roles,
     convert_frequency_roles,
@@ -80,6 +81,7 @@ def multiply_models(
         roles=_add_severity_roles(roles, offset, amount, count),
     )
     _check_outcomes_are_not_predictors(design, frequency.roles, severity.roles, amount, count)
+    yield from check_mean_cost(severity, count, selection)
     yield from check_single_claims(severity.roles, amount, count, selection)
     return PurePremium(design, amount, count.name, leak_check, offset)
 

@@ -14,7 +14,7 @@ from fewround.expressions.nodes import Expression, create_column, iterate_nodes,
 from fewround.expressions.operands import EvaluationError
 from fewround.expressions.splines import create_spline_expression, get_pieces
 from fewround.model.design.column_types import adapt_column_types
-from fewround.model.design.design import Design, Factor, Input
+from fewround.model.design.design import Design, Factor, Input, add_single_level_terms
 from fewround.model.design.predictions import load_component
 from fewround.model.design.selection import MAXIMUM_MAGNITUDE
 from fewround.model.design.text_labels import is_time_label
@@ -108,7 +108,7 @@ class ModelTranslator:
 def translate_model(query: Query, design: Design, coefficients: FloatArray) -> str:
     """Return a reference to each row's mean, as `Scorer` computes it."""
     model = ModelTranslator(query, design)
-    extended, tables = tabulate_effects(design, coefficients)
+    extended, tables = tabulate_effects(add_single_level_terms(design), coefficients)
     effects: _Effects = {}
     for term, table in zip(extended.terms, tables, strict=True):
         key = term.factor_indices, term.variable_index
