@@ -63,4 +63,5 @@ def test_keep_count_never_omits_the_latest_published_night(tmp_path, has_records
         write_fit(tmp_path / (f".{night}.json" if has_records else f".held/{night}"), night)
     for night in range(1, 6) if has_records else ():
         (tmp_path / f".{night}.inputs").touch()
+    write_fit(tmp_path / "approved.json", 6)
     assert [item["delivery"] for item in read_new_nights(tmp_path, [], 2)] == list("2345")

@@ -105,11 +105,11 @@ def _read_script_nights(
     if latest := next(published, None):
         bound = split_night_name(latest["night"] or latest["delivery"])
         names = [name for name in names if split_night_name(name) > bound]
-    has_recorded_result = any(f"{name}.json" in files for name in recorded)
-    for name in _select_kept_names(names, files, keep_count):
+    recorded_files = files.intersection(f"{name}.json" for name in recorded)
+    for name in _select_kept_names(names, recorded_files, keep_count):
         is_published, is_recorded = f"{name}.json" in files, name in recorded_names
         is_known = name in known and (not is_published or known[name]["status"] == "published")
-        is_later = has_recorded_result or split_night_name(name) > split_night_name(recorded[0])
+        is_later = recorded_files or split_night_name(name) > split_night_name(recorded[0])
         if is_known or (is_published and is_later and not is_recorded):
             continue
         path = _get_result_path(directory, files, name)
