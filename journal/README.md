@@ -117,6 +117,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Where the time goes at full size](where-time-goes.md) | Current, except that [hedges](hedges.md) replace offers |
 | [The run that was planned for 800 machines](eight-hundred-machines.md) | Current |
 | [The night of 0.7.0 on 100 machines](night-on-100-machines.md) | Current |
+- [A worker's memory on real machines](worker-memory-on-machines.md)
 | [The time in which all workers wait](coordination-time.md) | Current |
 | [Decoding Parquet](decoding.md) | Current |
 | [The column cache and its memory](column-cache.md) | Current, except that [Fewer caches, and one store](derived-store.md) removes the reservation |
