@@ -3,6 +3,9 @@
 The leader's key is attached to its lease. Every write compares that key's value and replaces it
 with a new one. This fences former leaders, and lets a write be retried on another member after a
 timeout: at most one attempt can apply, and the value shows whether one did.
+
+The first value is saved only on members that have the head that this leader has read. So a
+leadership changes no member with other content; see `etcd_members`.
 """
 
 import asyncio
@@ -20,6 +23,7 @@ from msgspec.structs import replace
 from fewround.node import shield_operation
 from fewround.store.etcd_gateway import EtcdGateway, TlsFiles
 from fewround.store.etcd_lease import keep_lease
+from fewround.store.etcd_members import read_common_value
 from fewround.store.etcd_space import EtcdSpace, create_full_error
 from fewround.store.interface import (
     AcceptOffer,
@@ -30,6 +34,7 @@ from fewround.store.interface import (
     StoreUnavailableError,
     get_prefix_stop,
 )
+from fewround.store.records import HEAD_KEY
 from fewround.store.shared_reads import SharedRead
 
 _LEADER_KEY = b"fewround/leader"
@@ -185,17 +190,17 @@ class EtcdStore:
             leadership.fence = fence
 
     async def _apply_transaction(
-        self, expected: _Fence | None, fence: _Fence, operations: list[Any]
+        self,
+        expected: _Fence | None,
+        fence: _Fence,
+        operations: list[Any],
+        conditions: Sequence[Any] = (),
     ) -> bool:
         """Store `fence` and apply `operations`, if the leader's key is still `expected`."""
-        comparison = (
-            {"target": "VALUE", "value": msgspec.json.encode(expected)}
-            if expected
-            else {"target": "CREATE", "create_revision": 0}
-        )
+        comparison = _create_comparison(_LEADER_KEY, expected and msgspec.json.encode(expected))
         put = {"key": _LEADER_KEY, "value": msgspec.json.encode(fence), "lease": fence.lease}
         request = {
-            "compare": [{"key": _LEADER_KEY, **comparison}],
+            "compare": [comparison, *conditions],
             "success": [{"request_put": put}, *operations],
             "failure": [{"request_range": {"key": _LEADER_KEY}}],
         }
@@ -224,10 +229,13 @@ class EtcdStore:
 
     async def _run_campaign(self, name: str, accept_offer: AcceptOffer | None) -> _Fence | None:
         previous = await self._wait_for_expiry_or_offer(accept_offer)
+        conditions, key = [], _encode_key(HEAD_KEY)
+        if not previous:
+            conditions.append(_create_comparison(key, await read_common_value(self._gateway, key)))
         response = await self._call_with_space("lease/grant", {"TTL": _LEASE_SECONDS})
         self._lease = int(response["ID"])
         fence = _Fence(name, self._lease)
-        while not await self._apply_transaction(previous, fence, []):
+        while not await self._apply_transaction(previous, fence, [], conditions):
             # Each write of the leader changes its fence, although its offer may stand.
             saved = await self._read_fence() if previous else None
             if not (previous and saved and _is_same_offer(saved, previous)):
@@ -292,6 +300,13 @@ def _is_same_offer(first: _Fence, second: _Fence) -> bool:
 
 def _encode_key(key: str) -> bytes:
     return (_DATA_PREFIX + key).encode()
+
+
+def _create_comparison(key: bytes, value: bytes | str | None) -> dict[str, Any]:
+    """`value` is None for an absent key, and base64 if it is text."""
+    if value is None:
+        return {"key": key, "target": "CREATE", "create_revision": 0}
+    return {"key": key, "target": "VALUE", "value": value}
 
 
 def _create_deletion(prefix: str) -> dict[str, Any]:

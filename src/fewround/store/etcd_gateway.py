@@ -77,8 +77,11 @@ class EtcdGateway:
         body = msgspec.json.encode(request)
         return await self._retry_request("/v3/kv/range", body, CALL_TIMEOUT_SECONDS, self._attempts)
 
-    async def call_member(self, endpoint: str, method: str, timeout: float) -> Any:
-        return await self._send_request(f"{endpoint}/v3/{method}", b"{}", timeout)
+    async def call_member(
+        self, endpoint: str, method: str, timeout: float, request: object = None
+    ) -> Any:
+        body = msgspec.json.encode(request or {})
+        return await self._send_request(f"{endpoint}/v3/{method}", body, timeout)
 
     async def read_metrics(self) -> str:
         metrics: str = await self._retry_request("/metrics", None, CALL_TIMEOUT_SECONDS)
