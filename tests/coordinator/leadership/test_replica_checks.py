@@ -117,7 +117,6 @@ def test_plan_is_announced_only_after_the_workers_have_changed(monkeypatch):
     assert announcement_times == [2, 101]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="even a delayed job postpones it")
 def test_change_of_workers_is_counted_within_a_minute_while_a_job_stays_open(monkeypatch):
     count_times = list_count_times(monkeypatch, range(100, 1001), admission_seconds=(100,))
     assert [second for second in count_times if 100 <= second <= 160]

@@ -14,6 +14,7 @@ from fewround.coordinator.models import records
 
 _POLL_SECONDS = 1.0
 _SCAN_INTERVAL_SECONDS = 300.0  # a disk can lose files while its worker stays connected
+_MAXIMUM_CHANGE_DELAY_SECONDS = 30.0  # longer than a night's jobs, but not than a delayed one
 # Indexing the loss of a copy takes 0.1 ms, and so does its return, for which a commit would wait.
 _MAXIMUM_INDEXED_LOSS_COUNT = 2**17
 
@@ -21,10 +22,12 @@ _MAXIMUM_INDEXED_LOSS_COUNT = 2**17
 async def check_replicas(leader: Leader) -> NoReturn:
     """Count periodically, after a refused commit, and when the workers have changed for two polls.
 
-    Open jobs postpone a count, but a periodic one by at most another `_SCAN_INTERVAL_SECONDS`.
+    Open jobs postpone a periodic count by at most another `_SCAN_INTERVAL_SECONDS`, and any other
+    by at most `_MAXIMUM_CHANGE_DELAY_SECONDS`.
     """
     observed: object = None
     checked: dict[str, tuple[object, float]] = {}  # by dataset: the state, and the next scan time
+    change_times: dict[str, float] = {}  # by dataset, of the first change since its last count
     start_time = time.monotonic()
     while True:
         await asyncio.sleep(_POLL_SECONDS)
@@ -35,9 +38,15 @@ async def check_replicas(leader: Leader) -> NoReturn:
             known, scan_time = checked.get(name, (None, start_time + _SCAN_INTERVAL_SECONDS))
             scan_time += _SCAN_INTERVAL_SECONDS if leader.jobs.active else 0.0
             state = workers, leader.repository.get_failure_time(name, "refused_commit")
+            if state != known:
+                change_time = change_times.setdefault(name, time.monotonic())
+                scan_time = min(scan_time, change_time + _MAXIMUM_CHANGE_DELAY_SECONDS)
+            else:
+                change_times.pop(name, None)
             is_due = (is_idle and state != known) or time.monotonic() > scan_time
             if is_due and leader.is_serving and await _update_count(leader, name):
                 checked[name] = state, time.monotonic() + _SCAN_INTERVAL_SECONDS
+                change_times.pop(name, None)
                 if state != known:
                     await _announce_plan(leader, name)
 
