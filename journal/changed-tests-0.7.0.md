@@ -100,6 +100,7 @@ Expected failures that now pass:
   10 s of a fault of a coordinator, its relays or etcd, or of two workers, and `test_checks.py` shows that it fails without one. In `test_durability.py`, only a serving leader can give that error,
   so skipping it would have excused a leader that served an old store for a while. That test has its former list again, and passes.
 - `test_most_workers_confirm_the_store_after_all_have_stopped_one_at_a_time` lost its xfail mark. It now includes the leader's stop, and requires that exactly the majorities confirm. The random histories have 40 more seeds with such stops.
+- `test_write_to_a_shared_dataset_needs_a_worker` and `test_change_of_workers_is_counted_within_a_minute_while_a_job_stays_open` lost their xfail marks. Their assertions are the same.
 - `run_leader` of `support/leaders.py` waits for the first quorum's write. That write could take the lock that `test_cancelled_job_names_exactly_the_commit_that_it_made` watches, which failed once.
 - `support/leaders.py` and `benchmarks/emulated_workers.py` register with a revision, because a worker without one confirms no store.
 - `coordinator/models/test_decisions.py`: the test of the default bound is deleted with that bound. The test of expiry also requires the later held results, and allows for them in its count.

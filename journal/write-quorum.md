@@ -6,7 +6,7 @@ the later writes. That holds only if a write may be confirmed without those work
 ## The rule
 
 The store has a set of n workers and a count w. A response waits until w of them have saved the revision of the last decision. A cold start needs n − w + 1 of the set
-in the store that it finds, each with a saved revision, and a majority of all holders as before. One of them has then seen a revision after any image that lacks a confirmed write.
+in the store that it finds, each with a saved revision. One of them has then seen a revision after any image that lacks a confirmed write.
 
 The set changes in two writes. The first has both sets, and both must acknowledge it. A cold start uses the later set.
 `test_quorums.py` checks the intersection on random histories, for every earlier image.
@@ -54,22 +54,43 @@ The new version has this release's other fixes too. Emulated workers write no fi
 | From the last reply to the client's result | 0.046, 0.041, 0.038 | 0.108, 0.054, 0.052 |
 | The whole fit | 0.371, 0.309, 0.276 | 0.734, 0.291, 0.301 |
 
+## No majority of all holders
+
+At first a cold start also needed a majority of all holders, as in 0.6.0. The intersection does not need it, and it stopped a restart after the loss of one of two zones,
+although the set had shrunk to the other zone long before. It is gone. A store without a saved set, such as one of 0.6.0, uses all holders with w of at most half, which is that majority.
+The majority also refused some images whose shrunken set an operator had replaced since. Those now belong to the first case below.
+
+## Shared datasets
+
+If no worker has committed files on its disk, the set is the connected workers. Any one of them can read all rows.
+
+| Option | Outcome |
+|---|---|
+| No set, as at first | Two of three workers stop, the third serves a write, and the two confirm the earlier image. So did all workers, after a write without any |
+| w of half | Not built. A result would wait after the loss of most workers, although the manual promises that the others continue |
+| w = 1, and no replacement without `store confirm` | Not built. An autoscaler that replaces all workers would stop all writes. The confirmation would leave the same case as below |
+| w = 1, and followers replace a set of which none follows | Chosen. A write waits only while no worker is connected, and a cold start needs every worker that was connected at the end |
+
 ## What remains
 
-- Shared datasets add no worker to the set, since all their workers may be replaced at once. A cluster with only those has the rule of 0.6.0, and a strict `xfail` test.
-- `store confirm` and retirements replace a set without its acknowledgement. If those workers return with an image from before, they confirm it.
-- Writes before the first commit have no set. A worker that returns with an old disk reports an old revision.
-- A failover still needs only one worker. A leader that was paused during other leaders' writes trusts its own last term.
-- Workers that stop one at a time leave a quorum of two. A leader that is then stopped [widens it](bugs/store/workers-stopped-in-turn.md), but after its kill the cold start needs both.
-  Shrinking only after some seconds was not built: it would stop writes when workers fail in quick succession, and a slower shutdown would end the same way.
-
-The first three cases each have two histories with the same store and the same workers' revisions:
+Each case has a strict `xfail` test in `tests/store/test_cluster_restore.py`. In each row, both histories end with the same bytes in the store and on every running node.
+So a rule that serves the left one serves the right one.
 
 | Case | The store is current | The store is old |
 |---|---|---|
-| Only shared datasets | All nodes stop, and return | The workers stop, new ones serve the later writes, and the first ones return with an earlier image |
-| Retired workers | The same | The workers stop and are retired, others confirm the later writes, and the retired ones return with an earlier image |
-| An old disk | The same | The store and enough workers return from images of the same time |
+| Retired workers, or those that `store confirm` has replaced | All nodes stop, and return | The workers stop and are retired, others confirm the later writes and stop, and the retired ones return with an earlier image |
+| All workers of shared datasets were replaced | The same | The same, with the replacement instead of the retirement |
+| Old disks | The same | The store and enough workers return from images of the same time |
+| Workers stopped one at a time, and the leader was killed | Of the last two workers, one does not return | That worker has confirmed a write alone, and the store is an image from before it |
+| One of two workers is down at a restart | The same | The same |
 
-A write that waits for the first workers would separate the first pair, but then no autoscaler could replace them without `store confirm`. A weaker quorum, which is replaced only when
-new workers follow, would cover outages without a replacement. It was not built: with one worker for a write, as a shared dataset promises, its cold start needs every worker's state directory.
+The first three serve, because refusing them would refuse every cold start. Any one node that has seen a later write reveals them as soon as it connects.
+The last two wait for the absent worker or for `store confirm`, because serving them would lose that write. These changes of the rule were considered for them:
+
+| Option | Why not |
+|---|---|
+| Widen the set as soon as no worker follows, and not only at a [clean stop](bugs/store/workers-stopped-in-turn.md) | The wider set must acknowledge its own replacement. With four of six workers gone for good, a short absence of the last two would stop all writes |
+| Shrink only after some seconds | It would stop writes when workers fail in quick succession, and a slower shutdown would end the same way |
+| Shrink to one worker | That worker alone would confirm a restart, but the other alone could no longer confirm a write after it has failed too |
+
+Two smaller gaps have no test. Writes before the first commit have no set. A failover needs only one worker, and a leader that was paused during other leaders' writes trusts its own last term.

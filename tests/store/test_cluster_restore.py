@@ -22,6 +22,7 @@ from fewround.coordinator.leadership.standby import DatasetCaches
 from fewround.protocol.api import DatasetCreation
 from fewround.protocol.messages import Registration
 from fewround.store.records import HeldBlock
+from fewround.store.revision_file import REVISION_FILE_NAME
 from fewround.store.sqlite import SqliteStore
 from tests.coordinator.processes import (
     create_submission,
@@ -32,6 +33,7 @@ from tests.coordinator.processes import (
 from tests.support.cluster import run_cluster, run_command, wait_until
 from tests.support.commits import X
 from tests.support.leaders import Connection
+from tests.support.shared_clusters import create_rows, run_shared_cluster
 from tests.support.stores import open_repository, run_in_event_loop
 
 FIT = ("fit", "claims", "--formula", "claims ~ age", "--output")
@@ -365,6 +367,140 @@ def test_old_image_is_not_confirmed_by_a_running_worker_that_missed_a_write(clus
     wait_until(lambda: read_status_error(cluster) != "unreachable")
     wait_until(lambda: cluster.client.get_status()["workers"][0]["state"] == "ready")
     assert read_status_error(cluster) == "starting"
+
+
+def wait_for_verdict(cluster, *workers):
+    """Return the leader's answer once `workers` have reported their revisions."""
+
+    def has_reports():
+        if (error := read_status_error(cluster)) in (None, "store_behind"):
+            return True
+        states = get_worker_states(cluster) if error == "starting" else {}
+        return all(states.get(name) == "ready" for name in workers)
+
+    wait_until(has_reports)
+    time.sleep(0.5)  # the leader decides in its next tick
+    return read_status_error(cluster)
+
+
+def start_from_image(cluster, image, *workers):
+    """Return the answer of a cold start with only `workers`."""
+    for name in ("coordinator-1", *cluster.worker_names):
+        cluster.kill(name)
+    replace_store(cluster, image)
+    cluster.restart("coordinator-1", *workers)
+    return wait_for_verdict(cluster, *workers)
+
+
+def kill_workers(cluster, *workers):
+    for name in workers:
+        cluster.pause(name)
+    for name in workers:
+        cluster.kill(name)
+    wait_until(lambda: all(get_worker_states(cluster).get(name) != "ready" for name in workers))
+
+
+@pytest.fixture
+def shared_cluster(tmp_path):
+    (location := tmp_path / "mount").mkdir()
+    for month in range(6):
+        pq.write_table(create_rows(month, 100), location / f"{month}.parquet")
+    with run_shared_cluster(tmp_path, [f"file://{location}"]) as running:
+        running.client.create_dataset("claims", location=f"file://{location}")
+        running.client.commit_dataset("claims")
+        yield running
+
+
+def test_workers_of_a_shared_dataset_that_missed_a_write_do_not_confirm_an_image(
+    shared_cluster, tmp_path
+):
+    copy_store(cluster := shared_cluster, tmp_path / "image")
+    kill_workers(cluster, "worker-0", "worker-1")
+    assert create_later_dataset(cluster) is None
+    assert start_from_image(cluster, tmp_path / "image", "worker-0", "worker-1") == "starting"
+    cluster.restart("worker-2")
+    wait_until(lambda: read_status_error(cluster) == "store_behind")
+
+
+def replace_shared_workers(cluster, image):
+    """After the copy to `image`, a worker outside its quorum confirms a write alone."""
+    kill_workers(cluster, "worker-2")
+    cluster.client.create_dataset("earlier", 1)  # it waits for the quorum's change
+    kill_workers(cluster, "worker-0", "worker-1")
+    assert create_later_dataset(cluster) == "too_few_workers"
+    copy_store(cluster, image)
+    cluster.restart("worker-2")
+    cluster.client.create_dataset("later", 1)
+
+
+def test_new_worker_replaces_all_workers_of_a_shared_dataset(shared_cluster, tmp_path):
+    replace_shared_workers(cluster := shared_cluster, tmp_path / "image")
+    cluster.restart("coordinator-1")
+    wait_until(lambda: read_status_error(cluster) is None)
+    assert cluster.run_json(*FIT[:-1])["row_count"] == 600
+
+
+def mark_unobservable(reason):
+    """journal/write-quorum.md has a history with the same evidence and a current store."""
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+
+
+def check_refusal(error):
+    if error is None:
+        pytest.fail("The old image is served.")
+
+
+@mark_unobservable("no running node has seen the replacement")
+def test_replaced_workers_of_a_shared_dataset_do_not_confirm_an_image(shared_cluster, tmp_path):
+    replace_shared_workers(shared_cluster, tmp_path / "image")
+    check_refusal(start_from_image(shared_cluster, tmp_path / "image", "worker-0", "worker-1"))
+
+
+@mark_unobservable("no running node has seen the retirement")
+@pytest.mark.parametrize("worker_count", [3])
+def test_retired_workers_do_not_confirm_an_image(cluster, tmp_path):
+    copy_store(cluster, tmp_path / "image")
+    kill_workers(cluster, "w0", "w1")
+    for name in ("w0", "w1"):
+        cluster.run_command("dataset", "retire", "claims", name, "--allow-loss")
+    cluster.client.create_dataset("later", 1)
+    check_refusal(start_from_image(cluster, tmp_path / "image", "w0", "w1"))
+
+
+@mark_unobservable("no disk has a trace of the later write")
+def test_workers_from_images_of_the_same_time_do_not_confirm_an_image(cluster, tmp_path):
+    paths = [cluster.get_node(x).state_directory / REVISION_FILE_NAME for x in ("w0", "w1")]
+    wait_until(lambda: all(path.exists() for path in paths))
+    contents = [path.read_bytes() for path in paths]
+    copy_store(cluster, tmp_path / "image")
+    cluster.client.create_dataset("later", 1)
+    kill_workers(cluster, "w0", "w1")
+    for path, content in zip(paths, contents, strict=True):
+        path.write_bytes(content)
+    check_refusal(start_from_image(cluster, tmp_path / "image", "w0", "w1"))
+
+
+def kill_workers_in_turn(cluster, *workers):
+    for name in workers:
+        cluster.client.create_dataset(f"before-{name}", 1)  # it waits for the quorum's change
+        kill_workers(cluster, name)
+
+
+@pytest.mark.parametrize("worker_count", [4])
+def test_cold_start_needs_no_worker_that_has_left_the_quorum(cluster):
+    kill_workers_in_turn(cluster, "w0", "w1")
+    cluster.client.create_dataset("later", 1)
+    cluster.restart("coordinator-1")
+    assert wait_for_verdict(cluster, "w2", "w3") is None
+
+
+@mark_unobservable("the absent worker may have confirmed a write alone")
+@pytest.mark.parametrize("worker_count", [4])
+def test_cold_start_needs_no_particular_worker_after_the_leader_was_killed(cluster):
+    kill_workers_in_turn(cluster, "w0", "w1", "w2", "w3")
+    cluster.restart("coordinator-1", "w0", "w1", "w2")
+    if wait_for_verdict(cluster, "w0", "w1", "w2"):
+        pytest.fail("The current store is not served.")
 
 
 def set_coordinator_port(cluster, port):

@@ -9,7 +9,7 @@ import pytest
 
 from fewround.coordinator.leadership import live_terms, quorums
 from fewround.protocol.sources import SharedLocation
-from fewround.store.records import DatasetRecord, Head
+from fewround.store.records import DatasetRecord, Head, Quorum
 from tests.support.stores import run_in_event_loop
 
 
@@ -150,10 +150,22 @@ def test_members_that_replaced_all_committed_ones_confirm_the_store():
     assert quorums.list_committed_members([dataset]) == {"b", "c"}
 
 
-@pytest.mark.xfail(strict=True, reason="All workers of a shared dataset may be replaced at once.")
-def test_write_to_a_shared_dataset_needs_a_worker():
+def find_shared_holders(workers):
     counts = {"worker_count": 1, "replica_count": 1, "worker_local_paths": False}
-    members = {"members": ("a", "b"), "committed_members": ("a", "b"), "shared": SharedLocation()}
+    members = {"members": workers, "committed_members": workers, "shared": SharedLocation()}
     dataset = DatasetRecord(name="claims", latest_snapshot="1", **counts, **members)
-    holders = quorums.find_holders([dataset], {}, frozenset())
+    return quorums.find_holders([dataset], {}, frozenset())
+
+
+def test_write_to_a_shared_dataset_needs_a_worker():
+    holders = find_shared_holders(("a", "b"))
     assert not quorums.can_confirm_write([quorums.create_quorum(holders.workers, holders)], set())
+
+
+@pytest.mark.parametrize("followers", ["abc", "a", "ab", "ad", "abcde", ""])
+def test_any_remaining_worker_of_a_shared_dataset_confirms_a_write(followers):
+    present, followers = Quorum(frozenset("abc"), 1), set(followers)
+    holders = quorums.update_shared_holders(find_shared_holders(("a",)), [present], followers)
+    assert not quorums.is_blocked_by_retired_workers([present], holders, followers)
+    expected = followers if len(followers) >= 2 else present.workers
+    assert quorums.plan_quorum(present, holders, followers) == Quorum(frozenset(expected), 1)

@@ -18,6 +18,7 @@ from fewround.coordinator.leadership.quorums import (
     is_blocked_by_retired_workers,
     plan_quorum,
     plan_shutdown,
+    update_shared_holders,
 )
 from fewround.errors import abbreviate_names
 from fewround.protocol.messages import CoordinatorMessage, RevisionRequest
@@ -65,7 +66,7 @@ class Acknowledgements:
     @property
     def quorums(self) -> tuple[Quorum, ...]:
         """The quorum of a write. During a change, the earlier one precedes it, and counts too."""
-        if saved := self._get_saved_quorums():
+        if (saved := self._get_saved_quorums()) and any(quorum.workers for quorum in saved):
             return saved
         holders = self._find_holders()
         return (create_quorum(holders.workers, holders),)
@@ -158,8 +159,9 @@ class Acknowledgements:
     async def _advance_change(self) -> bool:
         """Make the next write of a change, if one is due. Return whether another can follow."""
         async with self._change_lock:
-            followers, holders = self._list_followers(), self._find_holders()
             present, *successors = planned = self.quorums
+            followers = self._list_followers()
+            holders = update_shared_holders(self._find_holders(), planned, followers)
             if is_blocked_by_retired_workers(planned, holders, followers):
                 planned = (create_quorum(holders.workers & followers or holders.workers, holders),)
             elif not successors:

@@ -36,7 +36,6 @@ from fewround.coordinator.history.block_states import BlockStates
 from fewround.coordinator.inventories.members import MemberRecorder
 from fewround.coordinator.jobs.service import JobService
 from fewround.coordinator.leadership.acknowledgements import Acknowledgements
-from fewround.coordinator.leadership.quorums import list_committed_members
 from fewround.coordinator.leadership.standby import DatasetCaches
 from fewround.coordinator.runs.service import RunService
 from fewround.coordinator.shared.service import SharedDatasets
@@ -457,14 +456,11 @@ class Leader:
             self.confirm_store()
 
     def _has_quorum(self) -> bool:
-        """Return whether enough of the members that had files at a commit have reported.
+        """Return whether the workers that have reported include one that saved each write.
 
-        They must be most of them, and include one that has saved each confirmed write. A worker
-        that has lost its state directory does not count for that.
+        A worker that has lost its state directory does not count.
         """
-        holders = list_committed_members(self.repository.datasets.values())
-        has_majority = not holders or 2 * len(holders & self._admitted.keys()) > len(holders)
-        return has_majority and self.acknowledgements.can_confirm_store(self._reporting_workers)
+        return self.acknowledgements.can_confirm_store(self._reporting_workers)
 
     def _list_followers(self) -> set[str]:
         return set(self.driver.core.registry.list_workers(Liveness.READY, Liveness.LATE))

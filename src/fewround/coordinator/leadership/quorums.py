@@ -6,7 +6,7 @@ of them. So each set that can confirm a store has a worker that saw each confirm
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Collection, Iterable, Sequence, Set
 from typing import NamedTuple
 
 from fewround.placement.zones import NO_ZONES, Zones
@@ -17,12 +17,13 @@ _SHRINK_SHARE = 0.75  # a quorum shrinks to its followers once they are at most 
 
 
 class Holders(NamedTuple):
-    """The workers with committed files on their own disks, and which of them may stop at once."""
+    """The workers with committed files, and which of them may stop at once."""
 
     workers: frozenset[str]
     replica_count: int  # the highest of any dataset
     zones: Zones = NO_ZONES
     draining_workers: frozenset[str] = frozenset()
+    is_shared: bool = False  # all committed files are in shared storage, so any worker has them
 
 
 def list_committed_members(datasets: Iterable[DatasetRecord]) -> frozenset[str]:
@@ -37,12 +38,29 @@ def list_committed_members(datasets: Iterable[DatasetRecord]) -> frozenset[str]:
 
 
 def find_holders(
-    datasets: Iterable[DatasetRecord], zones: Zones, draining_workers: frozenset[str]
+    datasets: Collection[DatasetRecord], zones: Zones, draining_workers: frozenset[str]
 ) -> Holders:
-    """A shared dataset has none, since all of its workers may be replaced at once."""
+    """The members of shared datasets count only if no worker has committed files on its disk."""
     local = [dataset for dataset in datasets if dataset.latest_snapshot and not dataset.shared]
-    replica_count = max((dataset.replica_count for dataset in local), default=1)
-    return Holders(list_committed_members(local), replica_count, zones, draining_workers)
+    if workers := list_committed_members(local):
+        replica_count = max(dataset.replica_count for dataset in local)
+        return Holders(workers, replica_count, zones, draining_workers)
+    workers = list_committed_members(datasets)
+    return Holders(workers, 1, zones, draining_workers, is_shared=bool(workers))
+
+
+def update_shared_holders(
+    holders: Holders, quorums: Sequence[Quorum], followers: Set[str]
+) -> Holders:
+    """If `holders.is_shared`, each follower is a holder, and one of them can confirm a write.
+
+    Followers that cannot confirm a write have replaced the other workers, which count as retired.
+    """
+    if not holders.is_shared:
+        return holders
+    is_replaced = followers and not can_confirm_write(quorums, followers)
+    workers = frozenset(followers) if is_replaced else quorums[-1].workers | followers
+    return holders._replace(workers=workers, replica_count=len(workers) or 1)
 
 
 def create_quorum(workers: Set[str], holders: Holders) -> Quorum:
