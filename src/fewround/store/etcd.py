@@ -197,10 +197,10 @@ class EtcdStore:
         conditions: Sequence[Any] = (),
     ) -> bool:
         """Store `fence` and apply `operations`, if the leader's key is still `expected`."""
-        comparison = _create_comparison(_LEADER_KEY, expected and msgspec.json.encode(expected))
+        value = msgspec.json.encode(expected) if expected else None
         put = {"key": _LEADER_KEY, "value": msgspec.json.encode(fence), "lease": fence.lease}
         request = {
-            "compare": [comparison, *conditions],
+            "compare": [_create_comparison(_LEADER_KEY, value), *conditions],
             "success": [{"request_put": put}, *operations],
             "failure": [{"request_range": {"key": _LEADER_KEY}}],
         }
