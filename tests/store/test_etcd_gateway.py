@@ -1,10 +1,12 @@
 import asyncio
+from base64 import b64decode, b64encode
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from fewround.store import etcd_gateway
+from fewround.store.etcd import EtcdStore
 from fewround.store.interface import StoreUnavailableError
 from tests.support.stores import run_in_event_loop
 
@@ -67,3 +69,23 @@ async def test_transfer_may_take_longer_than_the_timeout_of_its_call(direction):
         request = {"value": bytes(500_000 * (direction == "upload"))}
         assert await gateway.call_method("kv/put", request, timeout=0.4) == {}
         await gateway.close()
+
+
+@run_in_event_loop
+async def test_range_is_read_in_pages_that_fit_the_gateways_limit():
+    keys = [f"{index:03}" for index in range(70)]
+
+    async def read_range(request):
+        """Answer as etcd 3.4.16 does for values of 256 KiB."""
+        fields = await request.json()
+        rest = [x for x in keys if f"fewround/data/{x}".encode() >= b64decode(fields["key"])]
+        if len(page := rest[: fields["limit"]]) >= 16:
+            message = f"grpc: received message larger than max ({len(page) << 18} vs. 4194304)"
+            return web.json_response({"message": message, "code": 8}, status=429)
+        entries = [{"key": b64encode(f"fewround/data/{x}".encode()).decode()} for x in page]
+        return web.json_response({"header": {"revision": 1}, "kvs": entries, "more": page != rest})
+
+    async with RawTestServer(read_range) as server:
+        store = EtcdStore([str(server.make_url(""))])
+        assert [x async for page in store.iterate_range("", "a", 64) for x, _ in page] == keys
+        await store.close()

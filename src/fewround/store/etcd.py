@@ -27,6 +27,7 @@ from fewround.store.etcd_members import read_common_value
 from fewround.store.etcd_space import EtcdSpace, create_full_error
 from fewround.store.interface import (
     AcceptOffer,
+    ConflictError,
     LeadershipLostError,
     Offer,
     StoreError,
@@ -134,9 +135,14 @@ class EtcdStore:
     async def iterate_range(
         self, start: str, stop: str, page_size: int
     ) -> AsyncIterator[list[tuple[str, bytes]]]:
-        request = {"key": _encode_key(start), "range_end": _encode_key(stop), "limit": page_size}
+        request = {"key": _encode_key(start), "range_end": _encode_key(stop)}
         while True:
-            response = await self._gateway.read_range(request)
+            try:
+                response = await self._gateway.read_range(request | {"limit": page_size})
+            except ConflictError:  # the gateway of etcd 3.4.16 sends no response above 4 MiB
+                if not (page_size := page_size // 2):
+                    raise
+                continue
             self.election_count = int(response["header"].get("raft_term", 0))
             page = [
                 (key[len(_DATA_PREFIX) :].decode(), value)
