@@ -163,6 +163,33 @@ async def test_kill_between_exchanges_keeps_the_record_of_progress(tmp_path):
 
 
 @run_in_event_loop
+async def test_kills_do_not_fail_a_job_that_progresses_within_one_exchange(tmp_path):
+    for index in range(3):
+        task = replace(TASK, index=index)
+        await interrupt_tasks(tmp_path / "file", "run_job_task", [task])
+        attempts = TaskAttempts(tmp_path / "file")
+        reply = await attempts.run_job_task(task, AsyncMock(return_value=REPLY))
+        attempts._writer.shutdown()
+        assert reply is REPLY
+
+
+@run_in_event_loop
+async def test_success_beside_a_fatal_task_clears_no_end(tmp_path):
+    """The end could destroy the unsent reply each time, so both tasks would repeat for ever."""
+
+    async def run_fatal_task(_):
+        await attempts.run_job_task(replace(TASK, index=1), AsyncMock(return_value=REPLY))
+        attempts._writer.submit(int).result()
+        shutil.copy(tmp_path / "file", tmp_path / "at-kill")
+
+    await interrupt_tasks(tmp_path / "file", "run_job_task", [TASK])
+    attempts = TaskAttempts(tmp_path / "file")
+    await attempts.run_job_task(TASK, run_fatal_task)
+    attempts._writer.shutdown()
+    assert TaskAttempts(tmp_path / "at-kill")._jobs.count_ends("job") == 2
+
+
+@run_in_event_loop
 async def test_kills_do_not_fail_a_job_within_one_exchange(tmp_path):
     """The worker cannot tell them from a fatal task, so the job is refused and may be repeated."""
     for _ in range(3):

@@ -1,7 +1,8 @@
 """Decides which ends of a process count against a job, and isolates the job's last attempt.
 
-An end counts until the job has completed an exchange in a later process. If memory had grown
-during the interrupted task, the job is the likely cause, and the end counts for the whole job.
+An end counts until a later process has completed a task of the job, and has outlasted the job's
+tasks that ran beside it. If memory had grown during the interrupted task, the job is the likely
+cause, and the end counts for the whole job.
 """
 
 import asyncio
@@ -20,7 +21,6 @@ from fewround.worker.engine import ATTEMPT_COUNT
 _MEMORY_GROWTH_BYTES = 200 * 2**20
 _SAMPLE_INTERVAL_SECONDS = 0.02
 _MEMORY_KEY_SUFFIX = "/memory"
-_NEXT_EXCHANGE_KEY_SUFFIX = "/next-exchange"  # its value is the index that clears the job's ends
 
 
 @dataclass(eq=False, slots=True)
@@ -45,14 +45,13 @@ class JobAttempts:
         self._list_process_ids = list_process_ids
         self._on_change = on_change
         self._attempts: list[_Attempt] = []  # waiting or running
+        self._progressed_ids: set[str] = set()  # jobs whose ends are cleared after their attempts
         self._next_sample: asyncio.TimerHandle | None = None
 
     @asynccontextmanager
     async def admit_attempt(self, task: Task) -> AsyncIterator[bool]:
         """Wait until `task` may start, and yield whether its job has an attempt left."""
-        job_id, index = task.token.job_id, task.token.exchange_index
-        if 0 < self._end_counts[job_id + _NEXT_EXCHANGE_KEY_SUFFIX] <= index:
-            del self._end_counts[job_id + _NEXT_EXCHANGE_KEY_SUFFIX], self._end_counts[job_id]
+        job_id = task.token.job_id
         self._attempts.append(attempt := _Attempt(job_id, task.rank[0]))
         try:
             while conflicts := self._list_conflicts(attempt):
@@ -63,22 +62,23 @@ class JobAttempts:
             yield attempt.is_running
         finally:
             self._attempts.remove(attempt)
+            if job_id in self._progressed_ids and all(x.job_id != job_id for x in self._attempts):
+                self._progressed_ids.remove(job_id)
+                del self._end_counts[job_id]
             attempt.finished.set_result(None)
             self._on_change()
 
     def record_success(self, task: Task) -> None:
         if (job_id := task.token.job_id) in self._end_counts:
-            self._end_counts[job_id + _NEXT_EXCHANGE_KEY_SUFFIX] = task.token.exchange_index + 1
+            self._progressed_ids.add(job_id)
 
     def record_process_end(self) -> None:
         self._end_counts.update(self.list_charged_keys())
+        self._progressed_ids.clear()
 
     def compute_saved_counts(self) -> Counter[str]:
-        """Return `end_counts` after an end now. A running job has not completed its exchange."""
-        counts = self._end_counts + Counter(self.list_charged_keys())
-        for attempt in self._attempts:
-            del counts[attempt.job_id + _NEXT_EXCHANGE_KEY_SUFFIX]
-        return counts
+        """Return `end_counts` after an end now."""
+        return self._end_counts + Counter(self.list_charged_keys())
 
     def list_charged_keys(self) -> set[str]:
         """Return the keys of `end_counts` that an end of the process would now increment."""
