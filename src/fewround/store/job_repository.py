@@ -46,6 +46,7 @@ _CACHED_RESULT_SIZE_COUNT = 2**14
 _MAXIMUM_MEASURED_RESULT_COUNT = 4  # at once
 _MAXIMUM_SHARED_JOB_COUNT = 32  # in one write, which has two keys for each
 _MAXIMUM_SHARED_BYTES = MAXIMUM_WRITE_BYTES * 3 // 4  # of their submissions
+_MAXIMUM_RECEIPT_COUNT = 64  # of one deletion, which must fit into one transaction
 _UNSAVED_REQUEST_ID = "*"  # stands for the ids that a full store could not save
 
 
@@ -289,7 +290,8 @@ class JobRepository(RecordRepository):
     async def delete_job(self, job_id: str, check: Callable[[], None] = lambda: None) -> None:
         """Delete a job, and its assignment log unless another uses it, even in a full store.
 
-        Its recent `request_id` leaves a receipt, so that a delayed submission starts no other job.
+        Its recent `request_id`, and those of the requests that joined it, leave receipts, so that a
+        delayed submission starts no other job.
         An error of `check` prevents the deletion.
         """
         status = self._jobs[job_id]
@@ -297,6 +299,8 @@ class JobRepository(RecordRepository):
         log_id, receipt_ids = status.assignment_log, []
         if status.request_id and status.submitted_at > time.time() - RECEIPT_SECONDS:
             receipt_ids.append(compute_receipt_id(status.submitter, status.request_id))
+        joined_ids = sorted(self._request_ids.get(job_id, ()))[:_MAXIMUM_RECEIPT_COUNT]
+        receipt_ids += [compute_receipt_id(status.submitter, item) for item in joined_ids]
         prefixes = [f"{key}{job_id}/" for key in (JOB_PREFIX, SUBMISSION_PREFIX, RESULT_PREFIX)]
         if log_id and sum(job.assignment_log == log_id for job in self._jobs.values()) == 1:
             prefixes.append(f"{ASSIGNMENT_PREFIX}{log_id}/")

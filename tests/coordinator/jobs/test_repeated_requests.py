@@ -322,6 +322,33 @@ async def test_refused_refit_is_repeated_only_after_a_change_of_files(tmp_path):
 
 
 @run_in_event_loop
+async def test_copy_of_a_commit_does_not_enter_a_recreated_dataset(tmp_path):
+    request = CommitRequest(request_id=REQUEST_ID)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        set_files(leader, worker="ab")
+        assert (await run_commit(leader, "claims", request, None)).status == "committed"
+        await leader.repository.delete_dataset("claims", lambda _: None)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        set_files(leader, worker="ab")
+        with pytest.raises(ApiError, match="before dataset 'claims' was deleted"):
+            await run_commit(leader, "claims", request, None)
+
+
+@run_in_event_loop
+async def test_copy_of_a_request_that_joined_a_deleted_job_starts_no_other(tmp_path):
+    first, second = (
+        replace(SUBMISSION, idempotency_key="monday", request_id=item)
+        for item in (REQUEST_ID, OTHER_REQUEST_ID)
+    )
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        (job_id,) = {(await leader.jobs.submit_job(item)).job_id for item in (first, second)}
+        await leader.jobs.cancel_job(job_id)
+        await leader.jobs.delete_job(job_id)
+        with pytest.raises(ConflictError, match="An earlier copy"):
+            await leader.jobs.submit_job(second)
+
+
+@run_in_event_loop
 async def test_key_of_a_deleted_job_does_not_hide_a_later_delivery(tmp_path):
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         set_files(leader, worker="ab")

@@ -15,7 +15,7 @@ from fewround.protocol.models import RunRequest
 from fewround.store.sqlite import SqliteStore
 from tests.support.leaders import commit_files, run_leader, wait_until
 from tests.support.model_records import MODEL
-from tests.support.stores import run_in_event_loop
+from tests.support.stores import SUBMISSION, run_in_event_loop
 
 MODEL_COUNT = 5
 
@@ -50,6 +50,20 @@ async def test_run_waits_for_the_quota_that_its_jobs_fill(tmp_path, monkeypatch)
         may_end = await prepare_models(leader)
         run = await submit_run(leader)
         await wait_until(lambda: len(leader.jobs.active) == 2)
+        may_end.set()
+        assert await list_statuses(leader, run) == ["refused"] * MODEL_COUNT
+
+
+@run_in_event_loop
+async def test_waiting_run_leaves_half_of_the_quota_to_other_jobs(tmp_path, monkeypatch):
+    monkeypatch.setattr(job_submissions, "MAXIMUM_UNFINISHED_JOB_COUNT", MODEL_COUNT)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        may_end = await prepare_models(leader)
+        run = await submit_run(leader)
+        await wait_until(lambda: len(leader.jobs.active) >= 3)
+        await asyncio.sleep(0.1)
+        for _ in range(2):
+            await leader.jobs.submit_job(SUBMISSION)
         may_end.set()
         assert await list_statuses(leader, run) == ["refused"] * MODEL_COUNT
 

@@ -16,6 +16,7 @@ _SUBMIT_ROLE_SHARE = 0.9  # for all such names together
 class JobUsage(NamedTuple):
     submitter: Submitter
     byte_count: int  # from `estimate_decoded_bytes`
+    run_dataset: str | None = None  # the dataset of the run that has submitted the job
 
 
 def estimate_decoded_bytes(content: bytes) -> int:
@@ -45,6 +46,8 @@ def check_embedded_size(byte_count: int, submitter: Submitter) -> None:
 
 def check_quotas(new: JobUsage, unfinished: Sequence[JobUsage], maximum_count: int) -> None:
     check_embedded_size(new.byte_count, new.submitter)
+    if new.run_dataset:
+        _check_run_share(new.run_dataset, unfinished, maximum_count)
     jobs = [*unfinished, new]
     quotas = [("the cluster", jobs, 1.0)]
     if not new.submitter.has_role("commit"):
@@ -63,3 +66,12 @@ def check_quotas(new: JobUsage, unfinished: Sequence[JobUsage], maximum_count: i
                 f"{count_limit} jobs or {byte_limit >> 20} MiB of submissions. Wait for some of "
                 "them, or cancel some.",
             )
+
+
+def _check_run_share(dataset: str, unfinished: Sequence[JobUsage], maximum_count: int) -> None:
+    """Limit a dataset's runs to as much as stays free, so that their delays stop no other job."""
+    own_sizes = [job.byte_count for job in unfinished if job.run_dataset == dataset]
+    free_bytes = _MAXIMUM_UNFINISHED_BYTES - sum(job.byte_count for job in unfinished)
+    if len(own_sizes) > maximum_count - len(unfinished) or sum(own_sizes) > free_bytes:
+        message = f"The runs of dataset {dataset!r} have their share of the unfinished jobs."
+        raise ApiError("too_many_jobs", f"{message} Wait for some of them, or cancel some.")

@@ -23,6 +23,7 @@ from fewround.coordinator.commits.transaction import (
 )
 from fewround.coordinator.connections.worker_settings import WorkerSettings
 from fewround.coordinator.driver import Driver
+from fewround.coordinator.errors import ApiError
 from fewround.coordinator.inventories.replica_cache import ReplicaCache
 from fewround.coordinator.shared.resolver import SharedCommit
 from fewround.coordinator.shared.service import SharedDatasets
@@ -150,6 +151,13 @@ async def _find_earlier_outcome(
     """Return the outcome of the first copy of a retransmitted request."""
     if not request.request_id:
         return None
+    deleted = leader.repository.datasets[name].deleted_snapshots.values()
+    if any(record.request_id == request.request_id for record in deleted):
+        raise ApiError(
+            "conflict",
+            f"A commit with request_id {request.request_id!r} was made before dataset {name!r} was "
+            "deleted. To commit to the new dataset, repeat the command.",
+        )
     key = name, request.request_id
     return (
         leader.accepted_commits.get_value(key)  # with its scan's findings

@@ -280,7 +280,8 @@ def create_status(submission: AnySubmission, snapshot_id: str, submitter: Submit
 
 def measure_usage(status: JobStatus, submission: AnySubmission | None) -> JobUsage:
     submitter = Submitter(status.submitter, cast(Role, status.submitter_role))
-    return JobUsage(submitter, estimate_decoded_bytes(msgspec.json.encode(submission)))
+    byte_count = estimate_decoded_bytes(msgspec.json.encode(submission))
+    return JobUsage(submitter, byte_count, status.dataset if status.model else None)
 
 
 def get_commit(submission: AnySubmission) -> CommitRequest | None:
