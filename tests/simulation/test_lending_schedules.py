@@ -86,7 +86,8 @@ class LendingWorld(World):
             super()._dispatch_to_worker(leader, worker, incarnation, message)
         elif unpacker := worker.unpackers.get(message.packed_ranges.version):
             ranges = unpacker.unpack_ranges(message.packed_ranges)
-            own, borrowed = own_rows.divide_borrowed_ranges(ranges, message.borrowed_block_ids)
+            borrowed_ids = unpacker.unpack_borrowed_ids(message.packed_ranges)
+            own, borrowed = own_rows.divide_borrowed_ranges(ranges, borrowed_ids)
             self.statistics["announced"] += bool(borrowed)
             require(self.own_ranges[worker.name].issuperset(own), "marks: of planned rows")
 

@@ -95,8 +95,10 @@ class SimulatedWorker:
         """Return None unless it has the inventory that the task's ranges refer to."""
         if not (packed := task.packed_ranges):
             return task
-        unpacker = self.unpackers.get(packed.version)
-        return unpacker and replace(task, ranges=unpacker.unpack_ranges(packed), packed_ranges=None)
+        if not (unpacker := self.unpackers.get(packed.version)):
+            return None
+        ranges, ids = unpacker.unpack_ranges(packed), unpacker.unpack_borrowed_ids(packed)
+        return replace(task, ranges=ranges, borrowed_block_ids=ids, packed_ranges=None)
 
     def answer_task(self, running):
         task, ranges = running.task, running.ranges

@@ -225,7 +225,9 @@ class World:
                 if isinstance(message, Task):
                     self._check_new_blocks(message)
                 if packed_ranges:
-                    message = replace(message, ranges=(), packed_ranges=packed_ranges)
+                    message = replace(
+                        message, ranges=(), borrowed_block_ids=(), packed_ranges=packed_ranges
+                    )
                 worker = self.workers_by_name[name]
                 self._transmit(
                     self._dispatch_to_worker, leader, worker, worker.incarnation, message

@@ -90,7 +90,7 @@ async def test_planned_rows_are_prepared_unless_the_inventory_has_changed():
         Mock(inventories=service),
     )
     for version in ("earlier", reply.version):
-        message = PlannedRows("claims", PackedRanges(version, b"\x80", ()), ("a" * 32,))
+        message = PlannedRows("claims", PackedRanges(version, b"\x80", (), b"\x80"))
         await session.Session(worker, AsyncMock())._handle_message(message)
     arguments = "claims", (("a" * 32, 0, 10),), ("a" * 32,)
     worker.preparation.record_plan.assert_called_once_with(*arguments)

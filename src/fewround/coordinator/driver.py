@@ -88,7 +88,9 @@ class Driver:
             if isinstance(instruction, Send):
                 message = instruction.message
                 if packed_ranges := instruction.packed_ranges:
-                    message = replace(message, ranges=(), packed_ranges=packed_ranges)
+                    message = replace(
+                        message, ranges=(), borrowed_block_ids=(), packed_ranges=packed_ranges
+                    )
                 if byte_count := self.send_message(instruction.worker, message):
                     self._count_message(message, byte_count)
             elif isinstance(instruction, ReportInventories):

@@ -96,7 +96,7 @@ class Task(_Message, frozen=True):
     dataset: DatasetName
     ranges: tuple[RowRange, ...]
     request: Raw
-    packed_ranges: PackedRanges | None = None  # replaces `ranges` on the wire
+    packed_ranges: PackedRanges | None = None  # replaces `ranges` and their marks on the wire
     # Blocks that usually belong to another worker. They must not displace this worker's own.
     borrowed_block_ids: tuple[str, ...] = ()
     new_block_ids: tuple[str, ...] = ()  # those of `Exchange.new_block_ids` that `ranges` has
@@ -125,7 +125,6 @@ class PlannedRows(_Message, frozen=True):
 
     dataset: DatasetName
     packed_ranges: PackedRanges
-    borrowed_block_ids: tuple[str, ...]  # see `Task`
 
 
 class Cancellation(_Message, frozen=True):

@@ -20,6 +20,9 @@ class PackedRanges(Struct, frozen=True, array_like=True):
     version: str  # of the inventory
     file_bits: bytes  # set for each file whose rows are one of the ranges
     other_ranges: tuple[RowRange, ...]
+    # These replace `Task.borrowed_block_ids`. The bits are empty, or a subset of `file_bits`.
+    borrowed_bits: bytes = b""
+    other_borrowed_ids: tuple[str, ...] = ()
 
 
 def hash_range(rows: RowRange) -> int:
@@ -59,7 +62,14 @@ class RangeUnpacker:
     def unpack_ranges(self, packed: PackedRanges) -> tuple[RowRange, ...]:
         """Return the ranges in file order. `packed` must name the version of `inventory`."""
         if self._latest is None or self._latest[0] != packed:  # most tasks have the same ranges
-            bits = np.unpackbits(np.frombuffer(packed.file_bits, np.uint8), count=len(self._ranges))
-            indices = np.sort(self._file_indices[bits.view(np.bool_)]).tolist()
-            self._latest = packed, (*map(self._ranges.__getitem__, indices), *packed.other_ranges)
+            self._latest = packed, (*self._select_ranges(packed.file_bits), *packed.other_ranges)
         return self._latest[1]
+
+    def unpack_borrowed_ids(self, packed: PackedRanges) -> tuple[str, ...]:
+        ranges = self._select_ranges(packed.borrowed_bits) if packed.borrowed_bits else ()
+        return (*(rows[0] for rows in ranges), *packed.other_borrowed_ids)
+
+    def _select_ranges(self, file_bits: bytes) -> Iterable[RowRange]:
+        bits = np.unpackbits(np.frombuffer(file_bits, np.uint8), count=len(self._ranges))
+        indices = np.sort(self._file_indices[bits.view(np.bool_)]).tolist()
+        return map(self._ranges.__getitem__, indices)

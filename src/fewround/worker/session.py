@@ -159,9 +159,9 @@ class Session:
                 worker.preparation.record_request(message)
                 requests = *message.requests, *message.used_requests
                 self._group.create_task(self._downloader.load_attachments(*requests))
-            case PlannedRows(dataset, packed, borrowed_ids):
-                if (ranges := self._unpack_ranges(dataset, packed)) is not None:
-                    worker.preparation.record_plan(dataset, ranges, borrowed_ids)
+            case PlannedRows(dataset, packed):
+                if unpacked := self._unpack_ranges(dataset, packed):
+                    worker.preparation.record_plan(dataset, *unpacked)
             case ListingRequest():
                 self._start_request(("listing", message.request_id), self._run_listing(message))
             case OutputRequest():
@@ -213,20 +213,22 @@ class Session:
 
     async def _start_task(self, task: Task) -> None:
         if packed := task.packed_ranges:
-            if (ranges := self._unpack_ranges(task.dataset, packed)) is None:
+            if (unpacked := self._unpack_ranges(task.dataset, packed)) is None:
                 await self._send_message(TaskRequest(task.token, task.index))
                 return
-            task = replace(task, ranges=ranges)
+            task = replace(task, ranges=unpacked[0], borrowed_block_ids=unpacked[1])
         self._start_request((task.token, task.index), self._run_task(task))
 
-    def _unpack_ranges(self, dataset: str, packed: PackedRanges) -> tuple[RowRange, ...] | None:
-        """Return None if the worker no longer has the inventory that `packed` refers to."""
+    def _unpack_ranges(
+        self, dataset: str, packed: PackedRanges
+    ) -> tuple[tuple[RowRange, ...], tuple[str, ...]] | None:
+        """Return the ranges and the borrowed ids, or None without the inventory of `packed`."""
         inventory = self._worker.inventories.get_inventory(dataset, packed.version)
         if inventory is None:
             return None
         if self._unpacker.inventory is not inventory:
             self._unpacker = RangeUnpacker(inventory)
-        return self._unpacker.unpack_ranges(packed)
+        return self._unpacker.unpack_ranges(packed), self._unpacker.unpack_borrowed_ids(packed)
 
     def _start_request(self, key: object, coroutine: Coroutine[Any, Any, None]) -> None:
         if key in self._requests:  # a retransmission

@@ -5,6 +5,7 @@ import pytest
 from fewround.coordinator.core import owners, work_budget
 from fewround.coordinator.core.events import MembersChanged
 from fewround.coordinator.core.planned_rows import announce_plan
+from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.file_table import FileTable
 from fewround.protocol.packing import RangeUnpacker
@@ -14,8 +15,9 @@ from tests.support.planners import ROW_COUNT, Cluster, create_file, list_owners,
 class Ring(Cluster):
     """Each worker owns a series of files, and has a replica of the previous worker's."""
 
-    def __init__(self, worker_count=10, month_count=4):
+    def __init__(self, worker_count=10, month_count=4, row_count=ROW_COUNT):
         super().__init__()
+        self.row_count = row_count
         self.members = [f"w{index}" for index in range(worker_count)]
         self.series = [
             [self.create_block(index, month) for month in range(month_count)]
@@ -24,13 +26,13 @@ class Ring(Cluster):
         for index, name in enumerate(self.members):
             self.registry.add_worker(name)
             self.scan_worker(index)
-            ranges = ((block.id, 0, ROW_COUNT) for block in self.series[index])
+            ranges = ((block.id, 0, row_count) for block in self.series[index])
             owners.set_owners(self.locations.update_index(), dict.fromkeys(ranges, name))
         run_steps(self.planner.prepare_plan(self.get_snapshot(), self.locations))
 
     def create_block(self, index, month, version=0):
         path = f"month={2000 + month // 12}-{month % 12 + 1:02}/part-{index}.pq"
-        return Block(f"{index:08x}{month:016x}{version:08x}", path, ROW_COUNT)
+        return Block(f"{index:08x}{month:016x}{version:08x}", path, self.row_count)
 
     def get_snapshot(self):
         return Snapshot("claims", "1", tuple(block for blocks in self.series for block in blocks))
@@ -57,7 +59,7 @@ class Ring(Cluster):
         for send in sends:
             unpacker = RangeUnpacker(self.locations.inventories[send.worker])
             held = {rows[0] for rows in unpacker.unpack_ranges(send.message.packed_ranges)}
-            borrowed = set(send.message.borrowed_block_ids)
+            borrowed = set(unpacker.unpack_borrowed_ids(send.message.packed_ranges))
             assert borrowed <= held
             ids[send.worker] = held - borrowed, borrowed
         return ids
@@ -88,6 +90,29 @@ def test_many_lent_files_are_marked_in_steps_and_only_once():
     first, second = ring.plan_job(snapshot), ring.plan_job(snapshot)
     assert [len(part.borrowed_block_ids) for _, part in first.parts] == [1000] * 4
     assert first.parts == second.parts  # by identity, which `find_new_ranges` compares
+
+
+def test_small_files_are_lent_for_one_bit_each():
+    ring = Ring(4, 400, row_count=1000)
+    ring.remove_workers(["w0"], 60)
+    assert ring.announce_rows()["w1"] == (ring.list_ids(1), ring.list_ids(0))
+    part, locations = dict(ring.plan_job().parts)["w1"], ring.locations
+    packed = part.pack_ranges(locations.get_files("w1").keys, locations.versions["w1"])
+    assert len(encode_value(packed)) < 2 * len(part) / 8 + 32
+
+
+@pytest.mark.parametrize(
+    ("month_count", "is_shared", "is_lent"), [(8, False, True), (2, False, False), (8, True, False)]
+)
+def test_long_absence_gives_a_replica_only_rows_for_which_it_has_room(
+    month_count, is_shared, is_lent
+):
+    ring = Ring(month_count=8)
+    del ring.series[0][month_count:]
+    ring.locations.is_shared = is_shared
+    ring.remove_workers(["w0"], 86400)
+    borrowed_ids = {x for _, part in ring.plan_job().parts for x in part.borrowed_block_ids}
+    assert borrowed_ids == (ring.list_ids(0) if is_lent else set())
 
 
 def test_new_leader_marks_no_rows_that_replicas_report_as_their_own():

@@ -489,7 +489,7 @@ def report_own_ranges(cluster, worker, ranges):
 
 @pytest.mark.parametrize("is_new_leader", [False, True])
 @pytest.mark.parametrize("seconds", [60, 700])
-def test_rows_of_half_of_the_workers_are_lent_for_ten_minutes_and_return(is_new_leader, seconds):
+def test_rows_of_half_of_the_workers_are_lent_and_return(is_new_leader, seconds):
     members = ("w0", "w1", "w2", "w3")
     present, absent = members[::2], members[1::2]  # w0 and w1 share files, and so do w2 and w3
     files = dict(zip(members, [INVENTORY.files[:30]] * 2 + [INVENTORY.files[30:]] * 2, strict=True))
@@ -505,9 +505,6 @@ def test_rows_of_half_of_the_workers_are_lent_for_ten_minutes_and_return(is_new_
     for worker in present:
         cluster.send(worker, Heartbeat())
     own = run_job_of_members(cluster, "second", members)
-    if seconds > 600:
-        assert list(map(len, own.values())) == [30, 30]
-        return
     assert own == {worker: expected[worker] for worker in present}
     for worker in absent:
         report_own_ranges(cluster, worker, expected[worker])

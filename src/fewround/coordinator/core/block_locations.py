@@ -53,6 +53,7 @@ class BlockLocations:
         self.scan_seconds: dict[str, float] = {}  # by worker, its latest `ScanReply.seconds`
         # Workers whose entry in `inventories` predates their retirement.
         self.retired_workers: set[str] = set()
+        self.is_shared = False  # so an absent worker's files move for good, without a retirement
         self.rescanned_at = 0.0  # one rescan serves all the delayed jobs of the dataset
         self._scan_ids: dict[str, int] = {}
         self._index = BlockIndex()

@@ -13,7 +13,8 @@ from fewround.coordinator.core.assignment_table import AssignmentTable
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.core.work_budget import ARRAY_ITEMS_PER_BLOCK
 
-_MINIMUM_LENT_ROW_COUNT = 100_000  # the ids of smaller files would cost more than their move
+LENDING_SECONDS = 600.0  # after this absence, replicas may take a worker's rows as their own
+_MAXIMUM_TAKEN_SHARE = 0.2  # of a replica's rows; its caches and disk quota need room for them
 _DECODED_IDS_PER_BLOCK = 32  # they take as long as the assignment of one block
 
 Masks = Mapping[str, NDArray[np.bool_]]  # by worker, an item for each range of its part
@@ -33,11 +34,18 @@ def find_borrowed_ranges(
     is_absent[0] = has_unknown_files
     is_lent = is_absent[index.owners[: len(workers)]] & (workers != 0)
     is_lent[list(table.partial_indices)] = False
-    lent = np.flatnonzero(is_lent).astype(np.int32)
-    is_lent[lent] = index.count_rows(lent) >= _MINIMUM_LENT_ROW_COUNT
     numbers = np.flatnonzero(np.bincount(workers[is_lent])).tolist()
     names = map(index.workers.names.__getitem__, numbers)
     return {name: is_lent[table.parts[name].indices] for name in names}
+
+
+def can_take_ranges(table: AssignmentTable, masks: Masks) -> bool:
+    """Return whether no replica would be overloaded if it owned the ranges of `masks`."""
+    return all(
+        table.index.count_rows(table.parts[name].indices[mask]).sum()
+        <= _MAXIMUM_TAKEN_SHARE * table.parts[name].row_count
+        for name, mask in masks.items()
+    )
 
 
 def mark_borrowed_ranges(

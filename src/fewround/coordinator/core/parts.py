@@ -26,6 +26,7 @@ class Part(Sequence[RowRange]):
     """
 
     borrowed_block_ids: tuple[str, ...] = ()  # see `Task`
+    _is_borrowed: NDArray[np.bool_] | None = None  # the same, with an item for each range
     _marking: "tuple[bytes, Part] | None" = None  # the last result of `mark_ranges`, with its mask
     _packing: PackedRanges | None = None
     _additions: tuple[RangeKeys, list[RowRange]] | None = None  # with the earlier part's `keys`
@@ -68,17 +69,23 @@ class Part(Sequence[RowRange]):
         if self._marking and self._marking[0] == is_borrowed.tobytes():
             return self._marking[1], 0
         marked = copy.copy(self)
-        marked._marking, ids = None, self._records["id"][self.indices[is_borrowed]]
+        marked._marking = marked._packing = None
         marked.__dict__.pop("_borrowed_ids", None)
-        marked.borrowed_block_ids = tuple(map(bytes.decode, ids.tolist()))
+        marked.set_marks(is_borrowed)
         self._marking = is_borrowed.tobytes(), marked
-        return marked, len(ids)
+        return marked, len(marked.borrowed_block_ids)
+
+    def set_marks(self, is_borrowed: NDArray[np.bool_] | None = None) -> None:
+        """Mark the borrowed ranges of this new part, by default all of them."""
+        self._is_borrowed = np.ones(len(self), np.bool_) if is_borrowed is None else is_borrowed
+        ids = self._records["id"][self.indices[self._is_borrowed]]
+        self.borrowed_block_ids = tuple(map(bytes.decode, ids.tolist()))
 
     def inherit_marks(self, source: "Part") -> "Part":
         """Mark the borrowed ranges of this new part, which is a subset of `source`."""
         if source.borrowed_block_ids:
             ids = source._borrowed_ids
-            self.borrowed_block_ids = tuple(rows[0] for rows in self if rows[0] in ids)
+            self.set_marks(np.array([rows[0] in ids for rows in self], np.bool_))
         return self
 
     def get_records(self, selection: Any = slice(None)) -> Records:
@@ -119,10 +126,18 @@ class Part(Sequence[RowRange]):
     def pack_ranges(self, file_keys: RangeKeys, version: str) -> PackedRanges:
         if self._packing is None or self._packing.version != version:
             positions, is_file = find_keys(self.keys, file_keys)
-            is_selected = np.zeros(len(file_keys), np.bool_)
-            is_selected[positions[is_file]] = True
-            others = () if is_file.all() else tuple(unpack_records(self.get_records(~is_file)))
-            self._packing = PackedRanges(version, np.packbits(is_selected).tobytes(), others)
+
+            def pack_selection(
+                mask: NDArray[np.bool_] | bool,
+            ) -> tuple[bytes, tuple[RowRange, ...]]:
+                is_selected, is_other = np.zeros(len(file_keys), np.bool_), mask & ~is_file
+                is_selected[positions[mask & is_file]] = True
+                others = unpack_records(self.get_records(is_other)) if is_other.any() else ()
+                return np.packbits(is_selected).tobytes(), tuple(others)
+
+            marks = (b"", ()) if self._is_borrowed is None else pack_selection(self._is_borrowed)
+            other_ids = tuple(rows[0] for rows in marks[1])
+            self._packing = PackedRanges(version, *pack_selection(True), marks[0], other_ids)
         return self._packing
 
     @cached_property
@@ -149,5 +164,5 @@ def create_parts(ranges: Mapping[_Key, Sequence[RowRange]]) -> list[tuple[_Key, 
 
 def borrow_ranges(ranges: Collection[RowRange]) -> Part:
     part = Part(ranges)
-    part.borrowed_block_ids = tuple(block_id for block_id, _, _ in ranges)
+    part.set_marks()
     return part

@@ -42,7 +42,8 @@ def announce_plan(
         if registry.get_liveness(name):  # it may have disconnected since
             part, keys = parts.get(name) or Part(), locations.get_files(name).keys
             packed = part.pack_ranges(keys, locations.versions[name])
-            packed = replace(packed, other_ranges=(*packed.other_ranges, *lent[name]))
-            borrowed_ids = (*part.borrowed_block_ids, *(rows[0] for rows in lent[name]))
-            send(Send(name, PlannedRows(snapshot.dataset, packed, borrowed_ids)))
+            borrowed_ids = (*packed.other_borrowed_ids, *(rows[0] for rows in lent[name]))
+            ranges = (*packed.other_ranges, *lent[name])
+            packed = replace(packed, other_ranges=ranges, other_borrowed_ids=borrowed_ids)
+            send(Send(name, PlannedRows(snapshot.dataset, packed)))
             yield _BLOCKS_PER_MESSAGE + len(borrowed_ids) // _RANGES_PER_BLOCK

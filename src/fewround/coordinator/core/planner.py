@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from itertools import chain, count, islice
 from typing import NamedTuple
 
-from fewround.coordinator.core import owners, work_budget
+from fewround.coordinator.core import lending, owners, work_budget
 from fewround.coordinator.core.balancing import Capacities, Shares, assign_evenly
 from fewround.coordinator.core.block_locations import BlockLocations
 from fewround.coordinator.core.dataset_schedule import DatasetSchedule
@@ -130,10 +130,7 @@ class AssignmentPlanner:
         saved, block_count = yield from self._update_schedule(snapshot, locations, list_workers)
         self._hashed.pop(dataset, None)
         self._shares.pop(dataset, None)
-        absent = registry.list_lending_workers(members) if members else set()
-        if unscanned := set(members or ()) - locations.inventories.keys():
-            absent |= unscanned & registry.list_owning_workers()
-        masks = find_borrowed_ranges(saved.table, absent, not absent.isdisjoint(unscanned))
+        masks = self._find_lent_ranges(saved, locations, members) if members else {}
         rebalancer = Rebalancer(saved.table, locations, registry.speeds, registry.row_limits)
         may_move = may_move and members is not None and not masks
         if may_move and (moves := rebalancer.move_ranges(self._budget, next(self._turns))):
@@ -239,6 +236,20 @@ class AssignmentPlanner:
             part.pack_ranges(locations.get_files(name).keys, locations.versions[name])
         if not (series := self._series[snapshot.dataset]).is_complete:
             yield from series.read_snapshot(snapshot, locations)
+
+    def _find_lent_ranges(
+        self, saved: DatasetSchedule, locations: BlockLocations, members: Sequence[str]
+    ) -> lending.Masks:
+        """The rows of a long absence stay lent only if their replicas have no room for them."""
+        registry, table = self._registry, saved.table
+        absent = registry.list_lending_workers(members)
+        if unscanned := set(members) - locations.inventories.keys():
+            absent |= unscanned & registry.list_owning_workers()
+        masks = find_borrowed_ranges(table, absent, not absent.isdisjoint(unscanned))
+        recent = {x for x in absent if registry.is_recently_heard(x, lending.LENDING_SECONDS)}
+        if recent != absent and (locations.is_shared or lending.can_take_ranges(table, masks)):
+            return find_borrowed_ranges(table, recent, not recent.isdisjoint(unscanned))
+        return masks
 
     def _update_schedule(
         self,

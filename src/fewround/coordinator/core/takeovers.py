@@ -41,6 +41,6 @@ def lend_parts(
     for start, stop in pairwise(bounds):
         indices, row_count = order[start:stop], int(row_counts[start:stop].sum())
         part = Part.from_indices(records, indices, keys[start:stop], row_count)
-        part.borrowed_block_ids = tuple(map(bytes.decode, records["id"][indices].tolist()))
+        part.set_marks()
         lent[index.workers.names[workers[order[start]]]] = part
     return lent

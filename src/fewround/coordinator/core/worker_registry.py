@@ -25,7 +25,6 @@ _LOST_SECONDS = 1.0  # many workers that are late for this long are cut off, rat
 LATE_SECONDS = 0.45  # for an optional reply, on a link of any delay
 SILENT_SECONDS = 4 * IDLE_HEARTBEAT_SECONDS
 BRIEF_SILENCE_SECONDS = 15.0  # a commit waits this long for the scan of a worker that it needs
-_LENDING_SECONDS = 600.0  # after this absence, replicas take the rows of a worker as their own
 _PACKING_SECONDS_PER_ROW = 150e-9
 _OWN_CACHE_SHARE = 0.85  # the rest of a cache is for the rows of a failed or slow worker
 _MAXIMUM_WARMING_SHARE = 0.125  # the replicas' caches have no room for the rows of more workers
@@ -162,8 +161,7 @@ class WorkerRegistry:
 
     def list_lending_workers(self, members: Collection[str]) -> set[str]:
         """Return the `members` that have no part in a plan, and that may still return."""
-        absent = set(members) - self.list_owning_workers() - self.draining_workers
-        return {name for name in absent if self.is_recently_heard(name, _LENDING_SECONDS)}
+        return set(members) - self.list_owning_workers() - self.draining_workers
 
     def are_members_arriving(
         self, members: Collection[str], scanned: Collection[str], row_count: int

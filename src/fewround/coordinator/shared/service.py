@@ -69,6 +69,7 @@ class SharedDatasets:
             if shared.get(name) != sequence:
                 task.cancel()
                 del self._distributors[name]
+                self._driver.core.get_locations(name).is_shared = False
                 for worker in distributor.links:
                     self.workers.send_message(worker, ShareUpdate(name, 0, is_released=True))
         while self._unchecked_shares:
@@ -76,6 +77,7 @@ class SharedDatasets:
             for name in set(names).difference(shared):
                 self.workers.send_message(worker, ShareUpdate(name, 0, is_released=True))
         for name in shared.keys() - self._distributors.keys():
+            self._driver.core.get_locations(name).is_shared = True
             distributor = Distributor(name, self._repository, self._driver, self.workers)
             self._distributors[name] = (
                 distributor,
