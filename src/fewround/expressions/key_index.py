@@ -1,6 +1,6 @@
 """The search for a row's key among those of a `lookup()`."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import repeat
 from typing import Any
 
@@ -14,6 +14,7 @@ from fewround.protocol.aggregate import Label
 
 _MAXIMUM_DENSE_RANGE = 2**24  # of integer keys that index an array
 _MAXIMUM_DENSE_RATIO = 256  # of that range to their number
+_MAXIMUM_COLUMN_RANGE = 2**20  # up to which each column has its own array, which saves a gather
 
 
 class KeyIndex:
@@ -56,27 +57,48 @@ class KeyIndex:
         is_key = plain != text and plain in self._indices_by_key
         return plain if is_key else self._keys_by_spelling.get(plain)
 
-    def create_integer_search(self, codes: Array) -> Callable[[Array], Array]:
-        """Return the function that gives `codes[index]` for integers, if `has_integer_keys`."""
-        keys, default = self.keys, codes[len(self.keys)]
-        low, size = keys.min(), int(keys.max() - keys.min()) + 1
-        if size > min(_MAXIMUM_DENSE_RANGE, _MAXIMUM_DENSE_RATIO * len(keys)):
-            order = np.argsort(keys)
-            keys, codes = keys[order], codes[order]
+    def create_column_table(self, codes: Array) -> Array | None:
+        """Return the `table` for `find_integer_codes`, if the keys are dense integers."""
+        is_small = self.has_integer_keys and 0 < self._dense_range <= _MAXIMUM_COLUMN_RANGE
+        return self._create_table(codes) if is_small else None
 
-            def search_keys(entries: Array) -> Array:
-                indices = keys.searchsorted(entries).clip(max=len(keys) - 1)
-                return np.asarray(np.where(keys[indices] == entries, codes[indices], default))
+    def find_integer_codes(self, entries: Array, codes: Array, table: Array | None) -> Array:
+        """Return `codes[index]` for integers, if `has_integer_keys`."""
+        if table is not None:
+            return self._index_table(table, entries)
+        if self._dense_range:
+            return gather_entries(codes, self._index_table(self._index_by_offset, entries))
+        keys, order = self._sorted_keys
+        found = keys.searchsorted(entries).clip(max=len(keys) - 1)
+        return gather_entries(codes, np.where(keys[found] == entries, order[found], len(keys)))
 
-            return search_keys
-        table = np.full(size + 1, default)
-        table[keys - low] = codes[: len(keys)]
+    def _create_table(self, codes: Array) -> Array:
+        table = np.full(self._dense_range + 1, codes[len(self.keys)])
+        table[self.keys - self._lowest_key] = codes[: len(self.keys)]
+        return table
 
-        def index_table(entries: Array) -> Array:
-            indices = np.subtract(entries, low, dtype=np.int64).view(np.uint64)
-            return gather_entries(table, np.minimum(indices, size, out=indices))
+    def _index_table(self, table: Array, entries: Array) -> Array:
+        indices = np.subtract(entries, self._lowest_key, dtype=np.int64).view(np.uint64)
+        return gather_entries(table, np.minimum(indices, self._dense_range, out=indices))
 
-        return index_table
+    @cached_property
+    def _lowest_key(self) -> int:
+        return int(self.keys.min())
+
+    @cached_property
+    def _dense_range(self) -> int:
+        """The range of the integer keys, or 0 if they are too sparse to index an array."""
+        size = int(self.keys.max()) - self._lowest_key + 1
+        return size * (size <= min(_MAXIMUM_DENSE_RANGE, _MAXIMUM_DENSE_RATIO * len(self.keys)))
+
+    @cached_property
+    def _index_by_offset(self) -> Array:
+        return self._create_table(np.arange(len(self.keys) + 1, dtype=np.uint32))
+
+    @cached_property
+    def _sorted_keys(self) -> tuple[Array, Array]:
+        order = self.keys.argsort().astype(np.uint32)
+        return self.keys[order], order
 
     @cached_property
     def _indices_by_key(self) -> dict[Any, int]:

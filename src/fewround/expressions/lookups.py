@@ -6,7 +6,6 @@ are the default, the names of the table and of its column, and the table's diges
 
 import itertools
 import re
-from collections.abc import Callable
 from functools import partial
 from typing import Any
 
@@ -38,8 +37,7 @@ from fewround.expressions.table_encoding import TableColumn
 from fewround.expressions.times import convert_to_local_times, parse_time
 from fewround.limits import MAXIMUM_KEY_COUNT
 from fewround.lru import LruCache
-from fewround.properties import cached_property
-from fewround.protocol.aggregate import Label
+from fewround.protocol.aggregate import Label, measure_labels
 from fewround.protocol.rows import Column, ColumnKind
 
 LOOKUP_OPERATORS = ("lookup", "table_lookup")
@@ -47,6 +45,7 @@ KEY_STATES = ("listed", "unlisted", "null")  # see `create_key_test`
 
 _INTEGER = re.compile(r"([-+]?[0-9]{1,20})(\.0*)?")
 _FRACTION = re.compile(r"[-+]?[0-9]*\.[0-9]+")
+_ENTRY_BYTES = 2**16  # which limits the number of small mappings
 _BOOLEANS = {"false": 0, "true": 1}
 _KINDS: dict[str, ColumnKind] = {"f": "float", "i": "integer", "b": "boolean"}
 
@@ -57,19 +56,22 @@ class _Mapping:
     def __init__(self, index: KeyIndex, column: TableColumn, default: Label) -> None:
         entries, defaults = column.entries.tolist(), [] if default is None else [default]
         codes = {value: code for code, value in enumerate(dict.fromkeys([*entries, *defaults]))}
-        self.index, self.missing_code = index, len(codes)
+        self.missing_code = len(codes)
         self.values = np.array(list(codes), object if isinstance(entries[0], str) else None)
         found = np.fromiter(map(codes.get, entries), np.min_scalar_type(len(codes)), len(entries))
         others = np.array([codes.get(default, len(codes)), len(codes)], found.dtype)
         self.codes = np.append(found if column.codes is None else found[column.codes], others)
+        self.table = index.create_column_table(self.codes)
 
-    @cached_property
-    def find_integers(self) -> Callable[[Array], Array]:
-        return self.index.create_integer_search(self.codes)
+    def count_bytes(self) -> int:
+        text_bytes = measure_labels(self.values) if self.values.dtype == object else 0
+        arrays = self.codes, self.values, self.table
+        return _ENTRY_BYTES + text_bytes + sum(x.nbytes for x in arrays if x is not None)
 
 
-_INDICES = LruCache[object, KeyIndex](3 * MAXIMUM_KEY_COUNT, lambda item: len(item.keys) + 1000)
-_MAPPINGS = LruCache[object, _Mapping](4 * MAXIMUM_KEY_COUNT, lambda item: len(item.codes) + 1000)
+# Each batch visits all lookups of its model, so each cache must have room for all of them.
+_INDICES = LruCache[object, KeyIndex](6 * MAXIMUM_KEY_COUNT, lambda item: len(item.keys) + 1000)
+_MAPPINGS = LruCache[object, _Mapping](2**28, _Mapping.count_bytes)
 
 
 def create_key_test(node: Expression) -> Expression:
@@ -166,36 +168,37 @@ def _read_values(node: Expression, key_count: int) -> TableColumn:
     return read_column(str(node.constants[3]), str(name))
 
 
-def _get_mapping(node: Expression, column: Column) -> _Mapping:
+def _get_mapping(node: Expression, column: Column) -> tuple[KeyIndex, _Mapping]:
     """All lookups of one table share its index."""
     key_type = column.kind in NUMERIC_KINDS, column.kind in TIME_KINDS, column.time_zone
+    index_key = node if node.operator == "lookup" else node.constants[3], key_type
+    if (index := _INDICES.get_value(index_key)) is None:
+        _INDICES.put_value(index_key, index := _create_index(node, column))
     if (mapping := _MAPPINGS.get_value((node, key_type))) is None:
-        index_key = node if node.operator == "lookup" else node.constants[3], key_type
-        index = _INDICES.get_value(index_key) or _create_index(node, column)
-        _INDICES.put_value(index_key, index)
         mapping = _Mapping(index, _read_values(node, len(index.keys)), node.constants[0])
         _MAPPINGS.put_value((node, key_type), mapping)
-    return mapping
+    return index, mapping
 
 
-def _find_text_codes(node: Expression, mapping: _Mapping, texts: Array) -> Array:
+def _find_text_codes(node: Expression, index: KeyIndex, mapping: _Mapping, texts: Array) -> Array:
     """Text that a spreadsheet may have changed into a key does not get the default."""
     has_default = node.constants[0] is not None
-    find_indices = partial(mapping.index.find_texts, texts, has_default)
+    find_indices = partial(index.find_texts, texts, has_default)
     return np.asarray(
         mapping.codes[load_for_dictionary(texts, (node.constants[3], has_default), find_indices)]
     )
 
 
 def evaluate_lookup(node: Expression, operands: list[Column]) -> Column:
-    index = (mapping := _get_mapping(node, operands[0])).index
+    index, mapping = _get_mapping(node, operands[0])
     column = convert_to_local_times(node, operands[0])
     require_exact_values(node, column)
     entries = get_entries(column)
     if column.kind == "integer" and np.can_cast(entries.dtype, np.int64) and index.has_integer_keys:
-        codes = mapping.find_integers(entries)
+        codes = index.find_integer_codes(entries, mapping.codes, mapping.table)
     elif column.kind == "string" and node.operator == "table_lookup":  # its text is in NFC
-        codes = load_for_dictionary(entries, node, lambda: _find_text_codes(node, mapping, entries))
+        find_codes = partial(_find_text_codes, node, index, mapping, entries)
+        codes = load_for_dictionary(entries, node, find_codes)
     else:
         column = index_column(column)
         codes = mapping.codes[index.find_labels(list_labels(node, column, index.iterate_keys()))]

@@ -323,9 +323,9 @@ def test_uuid_keys_are_their_text():
     assert lookup_files.pack_table("zones", stored).digest == expected.digest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its cache has room for only three")
-def test_four_columns_of_the_largest_table_are_unpacked_once(monkeypatch):
-    keys = np.arange(MAXIMUM_KEY_COUNT)
+@pytest.mark.parametrize("spacing", [1, 13, 1009], ids=["own arrays", "shared array", "search"])
+def test_four_columns_of_the_largest_table_are_unpacked_once(monkeypatch, spacing):
+    keys = spacing * np.arange(MAXIMUM_KEY_COUNT)
     table = pa.table({"key": keys} | {f"x{count}": keys % count for count in (2, 3, 5, 7)})
     terms = " + ".join(f"lookup(key, zones.{name})" for name in table.column_names[1:])
     rows = pd.DataFrame({"key": keys[:210], "y": keys[:210] % 11})
@@ -334,3 +334,6 @@ def test_four_columns_of_the_largest_table_are_unpacked_once(monkeypatch):
     monkeypatch.setattr(lookups, "_read_values", read_values := Mock(wraps=lookups._read_values))
     fit.predict(rows)
     assert read_values.call_count == 0
+    columns = rows.assign(**{f"x{count}": rows["key"] % count for count in (2, 3, 5, 7)})
+    expected = fewround.fit(columns, "y ~ x2 + x3 + x5 + x7")
+    np.testing.assert_allclose(fit.params.to_numpy(), expected.params.to_numpy(), 1e-6, 1e-9)
