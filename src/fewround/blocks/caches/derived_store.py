@@ -83,7 +83,7 @@ class DerivedStore:
         return path
 
     def remove_segment(self, name: str) -> None:
-        _remove_path(self.get_segment_path(name))
+        _remove_segment(self.get_segment_path(name))
 
     def mark_used(self, name: str, age_seconds: float = 0.0) -> None:
         """Record a use of a segment `age_seconds` ago."""
@@ -177,7 +177,7 @@ def _evict_segments(segments: list[_Segment], byte_count: float) -> float:
     freed_bytes = 0.0
     for segment in segments:
         if freed_bytes < byte_count:
-            _remove_path(segment.path)
+            _remove_segment(segment.path)
             freed_bytes += segment.byte_count
     return freed_bytes
 
@@ -191,6 +191,13 @@ def _count_bytes(directory: Path) -> float:
                 status = item.stat()
                 byte_count += status.st_size / max(status.st_nlink, 1)
     return byte_count
+
+
+def _remove_segment(path: Path) -> None:
+    """The rename comes first, so a directory that lacks a file is damaged, not being removed."""
+    with suppress(OSError):
+        path = path.rename(path.with_name(_UNFINISHED_PREFIX + secrets.token_hex(8)))
+    _remove_path(path)
 
 
 def _remove_path(path: Path) -> None:

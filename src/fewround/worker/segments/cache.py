@@ -319,7 +319,8 @@ class SegmentCache(MemoryAccount):
         return record
 
     def _remove_damaged_segment(self, segment_id: str) -> None:
-        logger.warning("segment_damaged", path=str(self.store.get_segment_path(segment_id)))
+        if segment_id in {*self._open, *self.store.list_segments()}:  # else it has been removed
+            logger.warning("segment_damaged", path=str(self.store.get_segment_path(segment_id)))
         self.remove_segments([segment_id])
 
     def _remove_damaged_segments(self, buffer: BufferRecord) -> None:
