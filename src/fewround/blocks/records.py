@@ -47,6 +47,7 @@ from fewround.limits import MAXIMUM_LEVEL_COUNT
 from fewround.parquet.footer import SNAPPY, UNCOMPRESSED, ZSTD, ChunkLocation, locate_chunks
 from fewround.protocol.datasets import Piece
 from fewround.protocol.schema import ColumnDefinition, decode_schema, encode_schema
+from fewround.protocol.sources import Deletion
 
 MAXIMUM_SEGMENT_ROWS = 2**20
 MAXIMUM_SEGMENT_BYTES = 2**28  # of all the columns of a file, decoded
@@ -63,12 +64,21 @@ _TEXT_COPY_COUNT = 4  # in memory at once, while Arrow decodes text without a di
 _MAXIMUM_UNORDERED_CATEGORY_COUNT = 256
 
 
+class VectorReference(Struct, frozen=True, array_like=True, gc=False):
+    """Stands for `FileView.kept_rows` until the block is read."""
+
+    deletion: Deletion
+    row_count: int  # of the file
+    digest: bytes  # of the uncompressed bits
+
+
 class FileView(Struct, frozen=True, array_like=True, gc=False):
     """How a table's block differs from its file. See `blocks.decoding.views`."""
 
     stored_names: tuple[tuple[str, str], ...] = ()  # each renamed column, and its name in the file
     kept_rows: bytes = b""  # a compressed bit for each stored row; empty if none is deleted
     stored_segments: tuple[tuple[int, int], ...] = ()  # with deleted rows, those of each segment
+    vector: VectorReference | None = None
 
 
 class RemoteObject(Struct, frozen=True, array_like=True, gc=False):

@@ -3,12 +3,14 @@
 import json
 import shutil
 import time
+import zlib
 
 import numpy as np
 import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, WriterProperties, write_deltalake
 
+from fewround.blocks.reading.reader import BlockUnavailableError
 from fewround.blocks.scanning.file_partitions import read_file_partitions
 from fewround.blocks.scanning.scanner import scan_directory
 from tests.support.blocks import DATASET, DataDirectory
@@ -219,7 +221,6 @@ def test_earlier_column_names_outlast_the_log_and_the_state(data):
     }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each logged vector keeps its bitmap")
 def test_bitmaps_of_superseded_vectors_do_not_accumulate(data):
     editor, action = create_table(data, pa.table({"x": range(100)}))
     for count in range(1, 21):
@@ -227,3 +228,37 @@ def test_bitmaps_of_superseded_vectors_do_not_accumulate(data):
     data.scanner.scan_dataset(DATASET)
     record = data.scanner._states[DATASET].records[action["path"]]
     assert sum(bool(file.view.kept_rows) for _, file in record.views) <= 10
+
+
+def write_versions(data, version_count=12):
+    """Return the live block and the vector's path of each version, which deletes one more row."""
+    editor, _ = create_table(data, pa.table({"x": range(100)}))
+    files, paths = [], []
+    for count in range(1, version_count + 1):
+        editor.delete_rows(editor.list_live_actions()[0], range(count))
+        files += list_live_files(data)
+        paths += set(data.directory.rglob("deletion_vector_*")).difference(paths)
+    return files, paths
+
+
+def test_block_without_a_bitmap_is_read_from_its_vector(data):
+    files, _ = write_versions(data)
+    for copy in (data, DataDirectory(data.root), forget_state(data)):
+        values = [copy.read_values(file, "x") for file in files]
+        assert values == [list(range(count, 100)) for count in range(1, 13)]
+
+
+@pytest.mark.parametrize("fault", ["deleted", "damaged", "replaced"])
+def test_block_without_a_bitmap_is_unavailable_without_its_vector(data, fault):
+    files, paths = write_versions(data)
+    content = bytearray(paths[0].read_bytes())
+    paths[0].unlink()
+    if fault != "deleted":
+        content[-6] = 50  # the only deleted position
+        checksum = zlib.crc32(content[5:-4]).to_bytes(4) if fault == "replaced" else content[-4:]
+        paths[0].write_bytes(content[:-4] + checksum)
+    with pytest.raises(BlockUnavailableError):
+        list(data.reader.iterate_batches(DATASET, files[0].block_id, 0, 99, ["x"]))
+    data.scanner.scan_dataset(DATASET)
+    assert not data.scanner.find_files(DATASET, files[0].block_id)
+    assert data.read_values(files[1], "x") == list(range(2, 100))

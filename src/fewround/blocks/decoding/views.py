@@ -2,7 +2,9 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Mapping
+from functools import partial
 from itertools import pairwise
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -12,15 +14,22 @@ import zstandard
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fewround.blocks.checksums import VerifiedFile
+from fewround.blocks.checksums import FileChangedError, VerifiedFile
 from fewround.blocks.decoding.decoder import FileDecoder
+from fewround.blocks.delta.deletion_vectors import ReadRange, read_local_range, read_vector
 from fewround.blocks.partitions import Partitions
-from fewround.blocks.records import BlockFile, FileView, open_arrow_reader, read_footer
+from fewround.blocks.records import (
+    BlockFile,
+    FileView,
+    VectorReference,
+    open_arrow_reader,
+    read_footer,
+)
 from fewround.columns.operations import select_rows
 from fewround.columns.rare_rows import RareColumn, expand_column
 from fewround.protocol.rows import Column
 from fewround.protocol.schema import ColumnDefinition, decode_schema, encode_schema
-from fewround.protocol.sources import TableColumn, TableSchema
+from fewround.protocol.sources import Deletion, TableColumn, TableSchema
 
 _FIELD_ID_KEY = b"PARQUET:field_id"
 
@@ -79,8 +88,7 @@ def delete_rows(file: BlockFile, positions: NDArray[np.integer[Any]]) -> BlockFi
         return file
     if positions.min() < 0 or positions.max() >= file.stop:
         raise ValueError(f"its deleted rows include a position outside its {file.stop:,} rows")
-    is_kept = np.ones(file.stop, np.bool_)
-    is_kept[positions] = False
+    is_kept = _mark_kept_rows(file.stop, positions)
     boundaries, stored_segments = [0], []
     for start, stop in pairwise(file.segment_boundaries):
         if row_count := int(np.count_nonzero(is_kept[start:stop])):
@@ -96,10 +104,38 @@ def delete_rows(file: BlockFile, positions: NDArray[np.integer[Any]]) -> BlockFi
     return replace(file, block_id=block_id, segment_boundaries=tuple(boundaries), view=view)
 
 
+def release_bitmap(file: BlockFile, deletion: Deletion, row_count: int) -> BlockFile:
+    """Replace the bitmap that `delete_rows` has made from `deletion` by a reference to it."""
+    if not (file.view and file.view.kept_rows):
+        return file
+    digest = xxhash.xxh3_128_digest(zstandard.decompress(file.view.kept_rows))
+    vector = VectorReference(deletion, row_count, digest)
+    return replace(file, view=replace(file.view, kept_rows=b"", vector=vector))
+
+
+def _mark_kept_rows(row_count: int, positions: NDArray[np.integer[Any]]) -> NDArray[np.bool_]:
+    is_kept = np.ones(row_count, np.bool_)
+    is_kept[positions] = False
+    return is_kept
+
+
+def _load_bits(view: FileView, read_range: ReadRange) -> bytes:
+    if not (vector := view.vector):
+        return zstandard.decompress(view.kept_rows) if view.kept_rows else b""
+    try:
+        positions = read_vector(vector.deletion, vector.row_count, read_range)
+    except ValueError as error:
+        raise FileChangedError(str(error)) from error
+    bits = np.packbits(_mark_kept_rows(vector.row_count, positions)).tobytes()
+    if xxhash.xxh3_128_digest(bits) != vector.digest:
+        raise FileChangedError(f"its deletion vector in {vector.deletion.uri} has changed")
+    return bits
+
+
 def map_common_names(files: Iterable[BlockFile], names: Iterable[str]) -> dict[str, str]:
     """Return by stored name the `names` that all `files` store alike, unless a row is deleted."""
     views = {file.view or FileView() for file in files}
-    if any(view.kept_rows for view in views):
+    if any(view.kept_rows or view.vector for view in views):
         return {}
     mappings = [dict(view.stored_names) for view in views]
     stored = {name: {mapping.get(name, name) for mapping in mappings} for name in names}
@@ -110,20 +146,21 @@ class ViewDecoder:
     """A `FileDecoder` in the names and row numbers of a block."""
 
     def __init__(
-        self, content: VerifiedFile, file: BlockFile, digested_names: Iterable[str]
+        self, content: VerifiedFile, file: BlockFile, digested_names: Iterable[str], directory: Path
     ) -> None:
+        """`directory` is that of the file's table."""
         self._boundaries, self._view = file.segment_boundaries, file.view or FileView()
         self._stored_names = dict(self._view.stored_names)
         digested = {self._stored_names.get(name, name) for name in digested_names}
         self._decoder = FileDecoder(content, digested)
-        bits = zstandard.decompress(self._view.kept_rows) if self._view.kept_rows else b""
+        bits = _load_bits(self._view, partial(read_local_range, directory))
         self._bits = np.frombuffer(bits, np.uint8)
         self._kept: tuple[int, NDArray[np.intp]] | None = None  # of the last segment, by index
 
     def decode_column(self, name: str, start: int, stop: int) -> Column | RareColumn:
         """Return the block's rows `start` to `stop`, which lie in one segment."""
         name, first_row = self._stored_names.get(name, name), self._boundaries[0]
-        if not self._view.kept_rows:
+        if not len(self._bits):
             return self._decoder.decode_column(name, start - first_row, stop - first_row)
         index = bisect_right(self._boundaries, start) - 1
         offset = self._boundaries[index]

@@ -1,15 +1,20 @@
 """Deletion vectors: roaring bitmaps of deleted rows, which Delta and Puffin files store alike."""
 
 import base64
+import os
+import posixpath
 import uuid
 import zlib
 from collections.abc import Callable, Mapping
+from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fewround.blocks.checksums import open_regular_file
+from fewround.blocks.path_encoding import join_path
 from fewround.protocol.sources import Deletion
 
 _MAGIC = (1681511377).to_bytes(4, "little")
@@ -68,6 +73,18 @@ def read_vector(deletion: Deletion, row_count: int, read_range: ReadRange) -> ND
     if bitmap and bitmap.max() >= row_count:
         raise ValueError(f"its deletion vector has a position outside its {row_count:,} rows")
     return np.array(bitmap.to_array(), np.int64)
+
+
+def locate_vector(directory: Path, uri: str) -> Path:
+    path = posixpath.normpath(uri)
+    if not uri.startswith("./") or path.startswith(".."):
+        raise ValueError(f"its deletion vector has the absolute or external path {uri}")
+    return join_path(directory, path)
+
+
+def read_local_range(directory: Path, uri: str, byte_range: tuple[int, int]) -> bytes:
+    with open_regular_file(locate_vector(directory, uri)) as descriptor:
+        return os.pread(descriptor, byte_range[1] - byte_range[0], byte_range[0])
 
 
 def _decode_z85(text: str) -> bytes:

@@ -351,7 +351,8 @@ class _FilePass(ExitStack):
         file = self._file
         if self._decoder is None:
             content = self.enter_context(open_content(self._data_directory, self._dataset, file))
-            self._decoder = ViewDecoder(content, file, self._digested_names)
+            directory = self._data_directory / self._dataset
+            self._decoder = ViewDecoder(content, file, self._digested_names, directory)
         column = self._decoder.decode_column(name, rows[1], rows[2])
         if name in self._partitions:
             check_stored_partition(name, self._partitions[name], expand_column(column))

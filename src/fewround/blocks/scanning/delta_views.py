@@ -3,8 +3,6 @@
 Each combination that the log has had is a block of its own, so earlier snapshots stay readable.
 """
 
-import os
-import posixpath
 from collections.abc import Container
 from contextlib import suppress
 from functools import partial
@@ -24,9 +22,10 @@ from fewround.blocks.decoding.views import (
     delete_rows,
     find_stored_name,
     read_field_ids,
+    release_bitmap,
     select_columns,
 )
-from fewround.blocks.delta.deletion_vectors import read_vector
+from fewround.blocks.delta.deletion_vectors import locate_vector, read_local_range, read_vector
 from fewround.blocks.delta.delta_history import TableMetadata
 from fewround.blocks.delta.delta_log import DeltaLog, compute_view_key
 from fewround.blocks.delta.delta_schema import create_table_schema, get_logical_partitions
@@ -37,6 +36,8 @@ from fewround.protocol.sources import Deletion
 
 # Of a file's blocks that the log or `VACUUM` has given up. A commit must find the last one it took.
 _KEPT_VIEW_COUNT = 4
+# A file's latest vectors keep their bitmaps, which outlast `VACUUM`. Others are read on demand.
+_KEPT_BITMAP_COUNT = 8
 _ERRORS = (ValueError, OSError, FileChangedError, ImportError)
 
 
@@ -46,7 +47,7 @@ def read_vector_signatures(directory: Path, log: DeltaLog | None) -> dict[str, S
     signatures: dict[str, Signature | None] = {x.uri: None for x in deletions if x and x.uri}
     for uri in signatures:
         with suppress(ValueError, OSError):
-            status = _locate_vector(directory, uri).stat()
+            status = locate_vector(directory, uri).stat()
             signatures[uri] = None if is_timestamp_recent(status) else get_signature(status)
     return signatures
 
@@ -72,20 +73,25 @@ def apply_views(
     if not (known or record.live_view or any(deletions) or any(log.mappings)):
         return record
     live_key = compute_view_key(live.deletion, log.mapping) if live else ""
-    views, problem = {}, ""
+    views, problem, recent = {}, "", deletions[-_KEPT_BITMAP_COUNT:]
     for deletion, mapping in product(dict.fromkeys(deletions), log.mappings):
         if key := compute_view_key(deletion, mapping):
             try:
                 view = known.get(key)
                 if view and deletion and deletion.uri:
                     if key != live_key:
-                        _locate_vector(directory, deletion.uri).stat()
+                        locate_vector(directory, deletion.uri).stat()
                     elif deletion.uri in changed_vectors or (previous or record).view_problem:
                         view = None
-                views[key] = view or create_view(file, deletion, mapping, directory)
+                if view is None or (key == live_key and _lacks_bitmap(view)):
+                    view = create_view(file, deletion, mapping, directory)
+                if deletion and deletion.uri and deletion not in recent:
+                    view = release_bitmap(view, deletion, file.stop)
+                views[key] = view
             except _ERRORS as error:
                 problem = _describe_error(error) if key == live_key else problem
-    earlier = [item for item in known.items() if item[0] not in views][-_KEPT_VIEW_COUNT:]
+    earlier = [(key, x) for key, x in known.items() if not (key in views or _lacks_bitmap(x))]
+    del earlier[:-_KEPT_VIEW_COUNT]
     ordered = sorted(views.items(), key=lambda item: item[0] == live_key)
     return replace(record, views=(*earlier, *ordered), live_view=live_key, view_problem=problem)
 
@@ -124,8 +130,14 @@ def create_view(
         )
         file = select_columns(file, replace(schema, columns=columns), field_ids, values)
     if deletion:
-        file = delete_rows(file, read_vector(deletion, file.stop, partial(_read_range, directory)))
+        file = delete_rows(
+            file, read_vector(deletion, file.stop, partial(read_local_range, directory))
+        )
     return file
+
+
+def _lacks_bitmap(file: BlockFile) -> bool:
+    return bool(file.view and file.view.vector)
 
 
 def _adopt_views(previous: ScanRecord | None, file: BlockFile) -> dict[str, BlockFile]:
@@ -133,18 +145,6 @@ def _adopt_views(previous: ScanRecord | None, file: BlockFile) -> dict[str, Bloc
     if not (previous and previous.file and previous.file.block_id == file.block_id):
         return {}
     return {key: replace(view, signature=file.signature) for key, view in previous.views}
-
-
-def _locate_vector(directory: Path, uri: str) -> Path:
-    path = posixpath.normpath(uri)
-    if not uri.startswith("./") or path.startswith(".."):
-        raise ValueError(f"its deletion vector has the absolute or external path {uri}")
-    return join_path(directory, path)
-
-
-def _read_range(directory: Path, uri: str, byte_range: tuple[int, int]) -> bytes:
-    with open_regular_file(_locate_vector(directory, uri)) as descriptor:
-        return os.pread(descriptor, byte_range[1] - byte_range[0], byte_range[0])
 
 
 def _describe_error(error: Exception) -> str:
