@@ -11,6 +11,7 @@ import psutil
 
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
 _MEMBERSHIP_FILE = Path("/proc/self/cgroup")
+_RESERVE_BYTES = 384 * 2**20  # for mapped code, and for growth between two measurements
 _STATUS_FILE = Path("/proc/self/status")
 _PRIVATE_FIELDS = re.compile(rb"^Rss(?:Anon|Shmem):\s+(\d+)", re.MULTILINE)  # in KiB
 
@@ -33,6 +34,13 @@ def read_memory_limit() -> int:
 def measure_private_bytes() -> int:
     """Return this process's resident memory, without the pages of files on disk."""
     return 1024 * sum(map(int, _PRIVATE_FIELDS.findall(_STATUS_FILE.read_bytes())))
+
+
+def measure_available_bytes() -> int:
+    """Return what the machine can still give to all its processes, less a reserve."""
+    memory = psutil.virtual_memory()
+    reserve_bytes = max(min(memory.total // 10, _RESERVE_BYTES), memory.total // 32)
+    return int(memory.available - reserve_bytes)
 
 
 def _read_limits(controller: str, *file_names: str) -> Iterator[list[int]]:

@@ -131,9 +131,24 @@ async def test_working_memory_takes_the_space_of_segments(create_worker, disk_ca
     used_bytes = 2**20 + cache_bytes - segment_bytes // 2
     await worker.run_job(ranges, waits_for_idle_work=False)
     assert count_resident_bytes(worker) + worker.reader.cache.used_bytes <= segment_bytes // 2
-    used_bytes = 0
-    await worker.run_job(ranges)
     await worker.wait_for_idle_work()
+
+
+@run_in_event_loop
+async def test_cache_shrinks_while_other_processes_have_its_memory(create_worker, monkeypatch):
+    worker, machine_bytes = create_worker(2**20, lambda: 0), 2**30
+    monkeypatch.setattr(
+        working_memory,
+        "measure_available_bytes",
+        lambda: machine_bytes - working_memory.measure_private_bytes(),
+    )
+    ranges = worker.write_months(range(2), range(4))
+    await worker.run_job(ranges)
+    segment_bytes = count_resident_bytes(worker)
+    for machine_bytes in (2**20 + segment_bytes // 2, 2**30):
+        assert await worker.run_job(ranges) == 0
+        assert count_resident_bytes(worker) <= machine_bytes - 2**20
+    assert count_resident_bytes(worker) == segment_bytes
 
 
 def test_private_bytes_include_an_array_once_it_is_written():

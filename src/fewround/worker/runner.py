@@ -75,7 +75,9 @@ class TaskRunner:
         # Paused tasks keep their threads, so with a limit the first entry could have none.
         self._executor = ThreadPoolExecutor(sys.maxsize)
         self._row_caches = RowCaches()
-        self._working_memory = WorkingMemory(self._segments, self._queue, self._row_caches)
+        self._working_memory = WorkingMemory(
+            self._segments, self._queue, self._row_caches, settings.process_count
+        )
         self._held_keys: defaultdict[str, set[Hashable]] = defaultdict(set)  # by job id
         self._reserved_entries: dict[str, list[QueueEntry]] = {}  # by job id
         self._quiet_entries: defaultdict[str, list[QueueEntry]] = defaultdict(list)  # by job id

@@ -14,12 +14,12 @@ from fewround.node import trim_heap
 from fewround.passes.row_cache import RowCache
 from fewround.passes.shared_cache import SharedCache
 from fewround.protocol.messages import RowRange
-from fewround.resources import measure_private_bytes
+from fewround.resources import measure_available_bytes, measure_private_bytes
 from fewround.segments.derived import clear_derived_values
 from fewround.worker.priority import CoreQueue
 from fewround.worker.segments.cache import SegmentCache
 
-_MEASUREMENT_INTERVAL_SECONDS = 0.02
+_MEASUREMENT_INTERVAL_SECONDS = 0.05
 _STEP_BYTES = 2**25  # of the charge, and of the growth between two evictions of working memory
 
 
@@ -63,7 +63,11 @@ class RowCaches:
 
 
 class WorkingMemory:
-    def __init__(self, account: SegmentCache, queue: CoreQueue, row_caches: RowCaches) -> None:
+    def __init__(
+        self, account: SegmentCache, queue: CoreQueue, row_caches: RowCaches, process_count: int
+    ) -> None:
+        """`process_count` is the number of the worker's cores."""
+        self._process_count = process_count
         self._account, self._queue, self._row_caches = account, queue, row_caches
         self._initial_bytes = measure_private_bytes()
         self._lock = threading.Lock()
@@ -76,6 +80,7 @@ class WorkingMemory:
         with self._lock:
             if time.monotonic() < self._next_time:
                 return
+            self._limit_cache()
             excess_bytes = self._measure_excess()
             if excess_bytes > self._tolerated_bytes:
                 while (excess_bytes := self._release_free_pages()) > 0:
@@ -88,6 +93,12 @@ class WorkingMemory:
             self._queue.set_memory_shortage(excess_bytes > 0)
             self._account.charge_working_memory(self._used_bytes + -self._used_bytes % _STEP_BYTES)
             self._next_time = time.monotonic() + _MEASUREMENT_INTERVAL_SECONDS
+
+    def _limit_cache(self) -> None:
+        """Other processes, such as a second worker, may have taken the memory that it counts on."""
+        byte_count = measure_private_bytes() - self._initial_bytes
+        byte_count += measure_available_bytes() // self._process_count
+        self._account.limit_capacity(byte_count - byte_count % _STEP_BYTES)
 
     def _release_free_pages(self) -> int:
         """Return the excess that remains."""

@@ -72,7 +72,7 @@ class SegmentCache(MemoryAccount):
         """Working memory beyond `allowance_bytes` takes the cache's space."""
         super().__init__()
         self._allowance_bytes, self._working_bytes = allowance_bytes, 0
-        self._reader = reader
+        self._reader, self._configured_bytes = reader, reader.cache.total_bytes
         self.store = store
         self._records: dict[str, SegmentRecord] = {}  # of the store, by id
         self._open: dict[str, OpenSegment] = {}  # by id
@@ -181,6 +181,13 @@ class SegmentCache(MemoryAccount):
         free_bytes = max(total_bytes - self._count_open_bytes(), 0)
         cache_bytes = min(sum(self._reservations) + free_bytes // 2, _WORKING_SHARE * total_bytes)
         return self._allowance_bytes + int(cache_bytes)
+
+    def limit_capacity(self, byte_count: int) -> None:
+        """Shrink or restore the cache, so that it fits in `byte_count` with the allowance."""
+        total_bytes = min(max(byte_count - self._allowance_bytes, 0), self._configured_bytes)
+        if total_bytes != self._reader.cache.total_bytes:
+            self._reader.cache.total_bytes = total_bytes
+            self._divide_memory()
 
     def charge_working_memory(self, byte_count: int) -> None:
         """`byte_count` is measured, so it includes the allocated part of each reservation."""
