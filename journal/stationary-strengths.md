@@ -64,6 +64,4 @@ themselves within 0.002. In one of them, a slope with 0.3 degrees of freedom has
 
 Uncentred slopes by a parent [needed a constraint](bugs/estimation/uncentred-parent-slopes.md) beyond about 100 million claims.
 
-The starts are those of the dense fit, so neither form proves that its maximum is the highest. Wide fits of smooth terms still omit the Laplace term.
-Twelve models with `s(age)` and 1,000 or 4,000 rows had coefficients within 0.001 to 0.057 standard errors of their dense forms, and one was beyond 0.05, which is a test that is expected to fail.
-The term needs each row's leverage, so every worker would need the inverse's border of all levels, and a pass with the square of the dense columns. That is not built.
+The starts are those of the dense fit, so neither form proves that its maximum is the highest. Smooth terms [have the Laplace term](bugs/estimation/wide-laplace-term.md) in both.

@@ -19,7 +19,9 @@ def add_variance_products(
     inverse: FloatArray,
     border: FloatArray,
     weights: FloatArray,
+    variances: FloatArray,
     start: int,
+    term_count: int,
     sums: FloatArray,
 ) -> None:
     """Add the rows from `start` on to `sums`, times `weights` and their variances.
@@ -27,16 +29,20 @@ def add_variance_products(
     A row has a dense part in `columns`, and an entry of `indices` and `values` for each term with
     factors. `products` has each dense part times its block of C, and is overwritten. `border` is
     twice the dense columns of C, which is `inverse`. `sums` ends with the dense parameters.
+    Entries beyond the first `term_count` are levels of wide factors, which have no column in C.
+    Each row's variance starts at its entry of `variances`.
     """
     width, dense_sums = np.uint64(products.shape[1]), sums[len(inverse) :]
     for position in range(len(products)):
-        row, product, variance = np.uint64(start + position), products[position], 0.0
+        row, product = np.uint64(start + position), products[position]
+        variance = variances[row]
         for term in range(len(indices)):
             index, value = indices[term, row], values[term, row]
             covariances = border[index]
             for column in range(width):
                 product[column] += value * covariances[column]
-            for other in range(len(indices)):
+            value *= 1 + (term >= term_count)
+            for other in range(term_count):
                 variance += value * values[other, row] * inverse[index, indices[other, row]]
         other_sum = 0.0  # two sums in turn halve the latency of the additions
         for column in range(width):
@@ -54,5 +60,5 @@ def add_variance_products(
 def compile_variance_products() -> None:
     matrix, indices = np.zeros((1, 1)), np.zeros((1, 1), np.uint32)
     add_variance_products(
-        matrix, matrix, indices, matrix, matrix, matrix, np.zeros(1), 0, np.zeros(2)
+        matrix, matrix, indices, matrix, matrix, matrix, np.zeros(1), np.zeros(1), 0, 1, np.zeros(2)
     )

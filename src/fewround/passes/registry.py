@@ -51,6 +51,7 @@ from fewround.passes.scoring.output_columns import NumberTraitsRequest
 from fewround.passes.scoring.scores import ScoresRequest
 from fewround.passes.wide.cross_products import CrossProductsRequest
 from fewround.passes.wide.dense_products import DenseProductsRequest
+from fewround.passes.wide.determinant_gradient import WideDeterminantRequest
 from fewround.passes.wide.level_counts import LevelCountsRequest
 from fewround.passes.wide.level_sums import LevelSumsRequest
 from fewround.protocol.codec import create_decoder
@@ -68,6 +69,7 @@ AnyRequest = (
     | ColumnMeansRequest
     | DeliveryRequest
     | DeterminantGradientRequest
+    | WideDeterminantRequest
     | DiagnosisRequest
     | DistinctValuesRequest
     | GroupTotalsRequest

@@ -131,7 +131,7 @@ def test_wide_and_dense_fits_of_one_model_agree(monkeypatch, family):
     wide = fewround.fit(rows, formula, **options)
     assert dense.result.wide is None
     assert wide.result.wide.dense_coefficient_count == 19
-    assert (np.abs(wide.params - dense.params) / dense.bse).max() < 0.06  # the Laplace term
+    assert (np.abs(wide.params - dense.params) / dense.bse).max() < 0.02
     assert np.abs(wide.bse / dense.bse - 1).max() < 0.02
     for name in ("deviance", "null_deviance", "aic", "scale", "edf"):
         assert getattr(wide, name) == pytest.approx(getattr(dense, name), rel=5e-3), name

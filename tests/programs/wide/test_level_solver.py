@@ -13,6 +13,13 @@ def create_laplacian(size, density, seed):
     return sparse.csr_array(csgraph.laplacian(adjacency + adjacency.T))
 
 
+def create_incidence(graph):
+    """Return a row for each edge, with a 1 for each of its ends."""
+    ends = np.concatenate(sparse.triu(graph, 1, "coo").coords)
+    rows = np.tile(np.arange(len(ends) // 2), 2)
+    return sparse.csr_array((np.ones(len(ends)), (rows, ends)), (len(ends) // 2, graph.shape[0]))
+
+
 @pytest.mark.parametrize("constraint_count", [0, 2])
 @pytest.mark.parametrize(("size", "density"), [(3, 1.0), (40, 0.01), (60, 1.0), (300, 0.008)])
 def test_solver_equals_the_dense_inverse(size, density, constraint_count):
@@ -30,6 +37,9 @@ def test_solver_equals_the_dense_inverse(size, density, constraint_count):
         assert solver.solve(right_sides) == pytest.approx(inverse @ right_sides)
         assert solver.compute_inverse_diagonal() == pytest.approx(inverse.diagonal())
         assert solver.compute_trace(graph, 0) == pytest.approx(np.vdot(inverse, graph.toarray()))
+        pairs = create_incidence(graph)
+        expected = (pairs @ inverse @ pairs.T).diagonal()
+        assert solver.compute_variances(pairs, 0) == pytest.approx(expected)
         root = solver.multiply_root(np.eye(size))
         assert root @ root.T == pytest.approx(matrix.toarray())
 

@@ -27,7 +27,7 @@ def test_search_that_has_stopped_early_is_found(response, is_crossed, monkeypatc
     assert verify_on_frame(fit_model(response, is_crossed), ROWS) == []
     monkeypatch.setattr(rounds, "_STATIONARY_LOG_CHANGE", 100.0)
     monkeypatch.setattr(rounds._WideSource, "_reopen_variances", lambda *_: None)
-    monkeypatch.setattr(fit, "check_stationary_strengths", lambda *_: None)
+    monkeypatch.setattr(fit, "check_stationary_strengths", lambda *_: iter(()))
     (problem,) = verify_on_frame(fit_model(response, is_crossed), ROWS)
     assert "no stationary point" in problem
 

@@ -18,6 +18,7 @@ from tests.support.nested_models import (
     measure_error_ratio,
 )
 from tests.support.rows import create_source
+from tests.support.wide_models import create_sparse_rows
 
 TRENDS = "C(district, credibility=auto):year"
 SEVERAL_MAXIMA_DIRECTORY = Path(__file__).parents[2] / "fixtures" / "several-maxima"
@@ -172,10 +173,21 @@ def test_small_variance_that_the_completion_hides_is_found():
     check_wide_form(draw_nested_model(7175))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wide fit omits the Laplace term")
 def test_smooth_term_of_few_events_has_one_result():
     rows, generator = draw_nested_rows(1, 1000), np.random.default_rng(1)
     effects = np.sin(rows.age / 9) / 2 + generator.normal(0, 0.3, 60)[rows.postcode] - 1.5
     generator.poisson(np.exp(effects))
     rows["has_claim"] = 1 * (generator.logistic(size=len(rows)) < effects)
     check_wide_form(create_nested_model(rows, "has_claim", "s(age)"))
+
+
+@pytest.mark.parametrize("is_crossed", [False, True])
+@pytest.mark.parametrize("response", ["claims", "has_claim"])
+def test_smooth_term_beside_levels_with_few_rows_has_one_result(response, is_crossed):
+    rows, generator = create_sparse_rows(900, (150, 100), (0, 0)), np.random.default_rng(0)
+    levels = generator.normal(0, 1.5, (2, 150))
+    effects = np.sin(rows.age / 9) + levels[0, rows.postcode] + levels[1, rows.vehicle] - 1
+    rows = rows.assign(make=rows.vehicle // 20, claims=generator.poisson(np.exp(effects)))
+    rows["has_claim"] = 1 * (generator.logistic(size=len(rows)) < effects)
+    model = create_nested_model(rows, response, "s(age)", is_crossed)
+    assert verify_on_frame(check_wide_form(model), rows) == []

@@ -5,6 +5,7 @@ at the estimate of each strength. Without that term, predictions from few events
 standard errors from those of mgcv's `gam` (journal/smooths.md).
 """
 
+import math
 from dataclasses import replace
 
 import numpy as np
@@ -27,17 +28,25 @@ _REFINED_LOG_CHANGE = 1.0  # of a strength in each later round, since the gradie
 _LONG_DECREASE, _LONG_CHANGE = 4.0, 0.1
 
 
+def needs_laplace_term(objective: Objective, degrees_of_freedom: float) -> bool:
+    """Return whether a fit of `objective` with so many degrees of freedom has the term."""
+    groups = objective.penalty.groups if objective.penalty else ()
+    return (
+        any(group.is_smooth and group.is_estimated for group in groups)
+        and objective.family.curvature_rate > 0
+        and objective.totals.event_count <= _MAXIMUM_EVENT_COUNT * degrees_of_freedom
+    )
+
+
 def add_laplace_term(objective: Objective, step: NewtonStep) -> Steps[NewtonStep]:
     """Return the `step` of `objective`, with the gradient of log|H + S| at its end if needed."""
     penalty, penalized, decomposition = objective.penalty, step.penalized, step.decomposition
     if (
         penalty is None
         or penalized is None
-        or not any(group.is_smooth and group.is_estimated for group in penalty.groups)
-        or not (
-            objective.family.curvature_rate and isinstance(decomposition, SubspaceDecomposition)
-        )
+        or not isinstance(decomposition, SubspaceDecomposition)
         or step.sums.is_sampled
+        or not needs_laplace_term(objective, math.inf)
         or not decomposition.is_well_conditioned
     ):
         return step
@@ -49,7 +58,7 @@ def add_laplace_term(objective: Objective, step: NewtonStep) -> Steps[NewtonStep
         changes = penalized.degrees_of_freedom - earlier.degrees_of_freedom
         is_stale = np.abs(changes).sum() > _STALE_DEGREES_OF_FREEDOM
     if (
-        objective.totals.event_count > _MAXIMUM_EVENT_COUNT * degrees_of_freedom
+        not needs_laplace_term(objective, degrees_of_freedom)
         or (decrease > _LONG_DECREASE * degrees_of_freedom and step.bound_change() > _LONG_CHANGE)
         or (is_settled and not is_stale)
     ):

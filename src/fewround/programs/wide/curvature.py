@@ -89,6 +89,16 @@ class BorderedMatrix:
         low_rank = np.einsum("ij,ij->i", self._solved @ self.inverse, self._solved)
         return np.asarray(self.solver.compute_inverse_diagonal() + low_rank)
 
+    def compute_covariances(
+        self, mapping: SparseMatrix, parameters: slice
+    ) -> tuple[FloatArray, FloatArray]:
+        """Return the covariances of `mapping` times `parameters` with the corner, and variances."""
+        start = parameters.start - self.parameters.start
+        solved = mapping @ self._solved[start : start + mapping.shape[1]]
+        covariances = -(solved @ self.inverse)
+        low_rank = np.einsum("ij,ij->i", covariances, solved)
+        return covariances, self.solver.compute_variances(mapping, start) - low_rank
+
     def compute_trace(self, part: SparseMatrix, parameters: slice) -> float:
         """Return the trace of the inverse times `part`, an addend of G at `parameters`."""
         start = parameters.start - self.parameters.start

@@ -14,10 +14,12 @@ from fewround.programs.wide.posterior import Posterior
 from fewround.programs.wide.probes import INITIAL_PAIR_COUNT, Probes
 from fewround.programs.wide.strengths import (
     LinearModel,
+    PenaltyProducts,
     differentiate_criterion,
     estimate_trace_rounding,
     list_log_limits,
     multiply_each_penalty,
+    multiply_solutions,
 )
 from fewround.programs.wide.sums import WideSums
 from fewround.protocol.aggregate import FloatArray
@@ -65,8 +67,9 @@ class ExactSteps:
         if has_feedback and decrease > _SETTLED_DECREASE * model.deviance:
             return None
         parts = multiply_each_penalty(objective, point)
-        overlaps = parts.T @ (yield from probes.curvature.solve(parts, _SOLUTION_TOLERANCE))
-        equations = _Equations(probes, model, point, overlaps)
+        solutions = yield from probes.curvature.solve(parts, _SOLUTION_TOLERANCE)
+        products = multiply_solutions(objective, point, parts, solutions)
+        equations = _Equations(probes, model, point, products)
         changes = yield from equations.find_changes(self.pair_count, tolerance)
         self.pair_count = probes.pair_count
         return changes
@@ -77,21 +80,21 @@ class ExactSteps:
         """Return whether exact traces keep the strengths, which the completion has estimated."""
         point = model.find_minimum(posterior)
         parts = multiply_each_penalty(posterior.objective, point)
-        equations = _Equations(probes, model, point, parts.T @ posterior.curvature.solve(parts))
+        solutions = posterior.curvature.solve(parts)
+        products = multiply_solutions(posterior.objective, point, parts, solutions)
+        equations = _Equations(probes, model, point, products)
         return not (yield from equations.find_changes(self.pair_count, tolerance)).any()
 
 
 class _Equations:
-    """`point` is the minimum of `model`, and `overlaps` are those of `differentiate_criterion`."""
+    """`point` is the minimum of `model`, and `products` are those of its penalties."""
 
     def __init__(
-        self, probes: Probes, model: LinearModel, point: FloatArray, overlaps: FloatArray
+        self, probes: Probes, model: LinearModel, point: FloatArray, products: PenaltyProducts
     ) -> None:
         self._probes, self._model, self._point = probes, model, point
         self._objective = objective = probes.curvature.objective
-        parts = multiply_each_penalty(objective, point)
-        self._squares, overlaps = point @ parts, overlaps + objective.compute_alias_overlaps(parts)
-        self._overlaps = (overlaps + overlaps.T) / 2
+        self._products, (self._squares, self._overlaps, _) = products, products
         information = probes.curvature.information
         limits = list_log_limits(objective, information).T - np.log(objective.strengths)
         figures = model.describe_fit(probes.completed_posterior, point)
@@ -104,7 +107,7 @@ class _Equations:
         # Each range includes 0, so that a strength beyond its limits is not fixed.
         lower, upper = np.clip(limits, -_LOG_STEP_LIMIT, _LOG_STEP_LIMIT) * ~is_flat
         changes = np.array([np.minimum(lower, 0), np.maximum(upper, 0)])
-        self._scoring = FisherScoring(objective, point, self._squares, overlaps, changes)
+        self._scoring = FisherScoring(objective, point, self._squares, self._overlaps, changes)
 
     def find_changes(self, pair_count: int, tolerance: float) -> Steps[FloatArray]:
         """Return the changes of the log strengths, or zeros if they are within `tolerance`.
@@ -131,9 +134,7 @@ class _Equations:
         posterior = self._probes.correct_posterior()
         figures = self._model.describe_fit(posterior, self._point)
         dispersion = estimate_dispersion(self._objective.dense, figures)
-        gradient, hessian = differentiate_criterion(
-            posterior, self._squares, self._overlaps, dispersion
-        )
+        gradient, hessian = differentiate_criterion(posterior, self._products, dispersion)
 
         def compute_step(log_change: float) -> FloatArray:
             change = trace_errors - log_change * self._squares / dispersion

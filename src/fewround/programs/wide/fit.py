@@ -175,7 +175,9 @@ def _describe_fit(
             point = sums.estimate, sums.gradient
             model = LinearModel(*point, *point, sums.deviance, sums.pearson)
             dispersion = model.estimate_dispersion(posterior)
-            check_stationary_strengths(posterior, solution.information, sums.estimate, dispersion)
+            yield from check_stationary_strengths(
+                posterior, solution.information, sums.estimate, dispersion
+            )
         weight_total = bound.totals.weight_total
         result.penalty = describe_penalty(
             design, groups, degrees_of_freedom, dispersion, weight_total

@@ -137,6 +137,20 @@ class LevelSolver:
     def compute_inverse_diagonal(self) -> FloatArray:
         return np.asarray(self._selected_inverse[0] - np.square(self._reduction).sum(axis=1))
 
+    def compute_variances(self, mapping: SparseMatrix, start: int) -> FloatArray:
+        """Return the variance of each row of `mapping`, whose columns begin at index `start`.
+
+        Its entries are 1, and the matrix has an entry for each two columns of one row.
+        """
+        (diagonal, entries), span = self._selected_inverse, slice(start, start + mapping.shape[1])
+        variances = mapping @ diagonal[span] - np.square(mapping @ self._reduction[span]).sum(1)
+        rows, columns = mapping.tocoo().coords
+        for offset in range(1, int(np.diff(mapping.indptr).max())):
+            if len(first := np.flatnonzero(rows[offset:] == rows[:-offset])):
+                pairs = start + columns[first], start + columns[first + offset]
+                np.add.at(variances, rows[first], 2 * entries[self._pattern.find_entries(*pairs)])
+        return np.asarray(variances)
+
     def compute_inflation(self) -> float:
         """Return the trace of the inverse of the matrix scaled to a unit diagonal."""
         return float(self._selected_inverse[0] @ self.diagonal)

@@ -8,7 +8,7 @@ from scipy import sparse
 
 from fewround.model.design.penalty import Mask, PenaltyGroup, match_strengths
 from fewround.model.matrices import transform_symmetric
-from fewround.programs.newton.objective import Objective
+from fewround.programs.newton.objective import LaplaceTerm, Objective
 from fewround.programs.wide.dense_aliases import AliasTerms, compute_alias_terms, create_empty_terms
 from fewround.programs.wide.level_priors import LevelPrior
 from fewround.programs.wide.level_solver import SparseMatrix
@@ -26,6 +26,7 @@ class WideObjective:
     strengths: FloatArray  # of each of `dense_groups`, and then of each of `shrunk_terms`
     # The diagonal of the first dense block. It scales the penalty of `alias_terms`.
     dense_information: FloatArray | None = None
+    laplace_term: LaplaceTerm | None = None  # its degrees of freedom are those of each strength
 
     @property
     def dense_groups(self) -> tuple[PenaltyGroup, ...]:
@@ -103,6 +104,12 @@ class WideObjective:
         """Return what `alias_terms` removes from the products of `scores` with their solutions."""
         products = scores[: self.structure.dense_count].T @ self.alias_terms.covariance_root
         return products @ products.T
+
+    def compute_determinant_changes(self, changes: FloatArray) -> FloatArray:
+        """Return the change of log|H + S| for each column of `changes` of the estimate."""
+        if self.laplace_term is None:
+            return np.zeros(changes.shape[1:])
+        return np.asarray(self.laplace_term.gradient @ changes)
 
     def complete_variances(self, variances: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Add to the wide `variances` what `alias_terms` and each centred ridge leave out.

@@ -47,6 +47,7 @@ from fewround.programs.pilot.summary import summarize_rows
 from fewround.programs.wide.accuracy import compute_variances
 from fewround.programs.wide.exact_curvature import sum_products
 from fewround.programs.wide.information import Information
+from fewround.programs.wide.laplace_term import renew_laplace_term
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective, create_wide_objective
 from fewround.programs.wide.posterior import Posterior, create_posterior
@@ -144,8 +145,11 @@ def _recompute_wide_fit(
     moving_terms = []
     if objective.is_estimated.any():
         model = LinearModel(estimate, gradient, estimate, gradient, sums.deviance, sums.pearson)
+        corrected = yield from renew_laplace_term(corrected, information, estimate)
         reml_dispersion = model.estimate_dispersion(corrected)
-        moving_terms = list_moving_terms(corrected, information, estimate, reml_dispersion)
+        moving_terms = yield from list_moving_terms(
+            corrected, information, estimate, reml_dispersion
+        )
     if not dense.family.is_canonical:
         posterior, information = yield from _sum_curvature(objective, estimate, True)
         probes = probes and Probes(posterior, information)

@@ -45,6 +45,7 @@ from fewround.programs.wide.certificate import (
 from fewround.programs.wide.exact_strengths import ExactSteps
 from fewround.programs.wide.hubs import find_hub_minorant
 from fewround.programs.wide.information import Information
+from fewround.programs.wide.laplace_term import renew_laplace_term
 from fewround.programs.wide.level_solver import SingularMatrixError
 from fewround.programs.wide.objective import WideObjective
 from fewround.programs.wide.posterior import Posterior, create_posterior
@@ -78,6 +79,8 @@ _HISTORY_LENGTH = 20
 _STATIONARY_LOG_CHANGE = 2e-3  # of a strength between rounds, as in `newton.strengths`
 # Other starts are tried again after this change of a log strength, until so many have gained.
 _RESTART_LOG_CHANGE, _MAXIMUM_RESTART_COUNT = 0.2, 4
+# The Laplace term is summed after a smaller change of the log strengths, and at most so often.
+_LAPLACE_LOG_CHANGE, _MAXIMUM_LAPLACE_COUNT = 0.5, 12
 # Two factors take exact steps if their degrees of freedom exceed this share of the rows, or after
 # so many steps of the completion. Either only saves rounds: exact traces check all strengths.
 _SPARSE_SHARE, _COMPLETED_STEP_COUNT = 0.01, 14
@@ -169,8 +172,8 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         self._decreases: list[float] = []
         self._cells = structure.cells
         self._is_precise = self._has_new_strengths = self._measures_rows = False
-        self._restart_count = self._step_count = 0
-        self._has_reopened = False
+        self._restart_count = self._step_count = self._laplace_count = 0
+        self._has_reopened = self._is_near_maximum = False
         self._restarted_logs: FloatArray | None = None  # at the last search from other starts
         self._damping, self._step_limit = StrengthDamping(_STATIONARY_LOG_CHANGE), StepLimit()
         self._exact_steps, self._takes_exact_steps = ExactSteps(), False
@@ -339,6 +342,9 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         objective, limit = posterior.objective, _STATIONARY_LOG_CHANGE
         if not model.is_valid(posterior, information):
             return
+        if self._is_near_maximum:
+            posterior = yield from self._renew_laplace_term(posterior, information, model)
+            objective = posterior.objective
         found = None
         if self._takes_exact_steps:
             changes = yield from self._exact_steps.compute_changes(self._get_probes(), model, limit)
@@ -347,7 +353,11 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         else:
             found = estimate_strengths(posterior, information, model)
             changes = np.log(found.objective.strengths / objective.strengths)
+        self._is_near_maximum = np.abs(changes).max() < _LAPLACE_LOG_CHANGE
         if np.abs(changes).max() <= limit:
+            renewed = yield from self._renew_laplace_term(posterior, information, model)
+            if renewed is not posterior:
+                return (yield from self._update_strengths(renewed, information, model))
             found = yield from self._restart_search(posterior, information, model)
             found = found or self._reopen_variances(posterior, information, model)
         elif ((damped := self._damping.damp_changes(changes)) != changes).any() or not found:
@@ -356,6 +366,18 @@ class _WideSource(StepSource[WideIteration, WideStep]):
         self._has_new_strengths = found is not None
         if found:
             self._replace_posterior(found)
+
+    def _renew_laplace_term(
+        self, posterior: Posterior, information: Information, model: LinearModel
+    ) -> Steps[Posterior]:
+        """The number of terms is limited, so that no cycle of strengths and terms persists."""
+        if self._laplace_count == _MAXIMUM_LAPLACE_COUNT:
+            return posterior
+        renewed = yield from renew_laplace_term(posterior, information, model.estimate)
+        if renewed is not posterior:
+            self._laplace_count += 1
+            self._replace_posterior(renewed)
+        return renewed
 
     def _restart_search(
         self, posterior: Posterior, information: Information, model: LinearModel

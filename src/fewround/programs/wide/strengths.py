@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import compress
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -173,17 +173,22 @@ def reopen_variances(
 
 def check_stationary_strengths(
     posterior: Posterior, information: Information, estimate: FloatArray, dispersion: float
-) -> None:
+) -> Steps[None]:
     """Refuse final strengths at which a limit or a singular matrix has stopped the search."""
-    if names := list_moving_terms(posterior, information, estimate, dispersion):
+    if names := (yield from list_moving_terms(posterior, information, estimate, dispersion)):
         raise create_strength_refusal(names)
 
 
 def list_moving_terms(
     posterior: Posterior, information: Information, estimate: FloatArray, dispersion: float
-) -> list[str]:
+) -> Steps[list[str]]:
     """Return the terms whose estimated strength is no stationary point of the criterion."""
-    objective, gradient = posterior.objective, _compute_gradient(posterior, estimate, dispersion)
+    objective, solutions = posterior.objective, None
+    if objective.laplace_term and information.blocks[1:]:
+        exact = ExactCurvature(objective, information, posterior.curvature)
+        parts = multiply_each_penalty(objective, estimate)
+        solutions = yield from exact.solve(parts, _COMPARISON_TOLERANCE)
+    gradient = _compute_gradient(posterior, estimate, dispersion, solutions)
     shares = gradient / np.maximum(objective.ranks - posterior.traces, 1.0)
     has_no_variance = (
         np.log(objective.strengths) > list_log_limits(objective, information)[:, 1] - 1
@@ -193,10 +198,14 @@ def list_moving_terms(
     return list(dict.fromkeys(compress(objective.strength_names, is_moving)))
 
 
-def _compute_gradient(posterior: Posterior, point: FloatArray, dispersion: float) -> FloatArray:
-    squares = point @ multiply_each_penalty(posterior.objective, point)
-    overlaps = np.zeros((len(squares), len(squares)))  # only the Hessian has them
-    return differentiate_criterion(posterior, squares, overlaps, dispersion)[0]
+def _compute_gradient(
+    posterior: Posterior, point: FloatArray, dispersion: float, solutions: FloatArray | None = None
+) -> FloatArray:
+    """`solutions` are those of `multiply_solutions`, if the curvature's own are not exact."""
+    parts = multiply_each_penalty(posterior.objective, point)
+    solutions = posterior.curvature.solve(parts) if solutions is None else solutions
+    products = multiply_solutions(posterior.objective, point, parts, solutions)
+    return differentiate_criterion(posterior, products, dispersion)[0]
 
 
 def _maximize_likelihood(
@@ -329,9 +338,9 @@ class _Likelihood(StrengthSearch):
         objective, model = posterior.objective, self._model
         point = model.find_minimum(posterior)
         parts = multiply_each_penalty(objective, point)
-        squares, overlaps = point @ parts, parts.T @ posterior.curvature.solve(parts)
-        overlaps += objective.compute_alias_overlaps(parts)
-        gradient, hessian = differentiate_criterion(posterior, squares, overlaps, self._dispersion)
+        products = multiply_solutions(objective, point, parts, posterior.curvature.solve(parts))
+        squares, overlaps, _ = products
+        gradient, hessian = differentiate_criterion(posterior, products, self._dispersion)
         limits = np.clip(self._limits - np.log(objective.strengths), *_SCORED_LOG_STEP_RANGE)
         scoring = FisherScoring(objective, point, squares, overlaps, limits)
         changes = -np.log1p(-scoring.compute_reductions(gradient, self._dispersion))
@@ -342,6 +351,7 @@ class _Likelihood(StrengthSearch):
         prior = np.log(totals[totals > 0]).sum()
         prior += np.log(objective.strengths[wide]) @ objective.ranks[wide]
         value = deviance / self._dispersion + posterior.log_determinant - prior
+        value += objective.compute_determinant_changes(point - model.origin)
         chosen = self._is_estimated
         degrees_of_freedom = np.maximum(objective.ranks - posterior.traces, 1e-9)
         ratios = self._dispersion * degrees_of_freedom / np.maximum(squares, 1e-100)
@@ -349,16 +359,33 @@ class _Likelihood(StrengthSearch):
         return Criterion(logs, float(value), *derivatives, logs + np.log(ratios[chosen]))
 
 
+class PenaltyProducts(NamedTuple):
+    """Of the penalty S of each strength, at the minimum θ."""
+
+    squares: FloatArray  # θ'Sθ
+    overlaps: FloatArray  # θ'S H⁻¹ Sθ, of each two
+    determinant_slopes: FloatArray  # the Laplace term's part of the criterion's gradient
+
+
+def multiply_solutions(
+    objective: WideObjective, point: FloatArray, parts: FloatArray, solutions: FloatArray
+) -> PenaltyProducts:
+    """`parts` are those of `multiply_each_penalty`, and `solutions` are H⁻¹ times them."""
+    overlaps = parts.T @ solutions + objective.compute_alias_overlaps(parts)
+    slopes = objective.compute_determinant_changes(-solutions)
+    return PenaltyProducts(point @ parts, (overlaps + overlaps.T) / 2, slopes)
+
+
 def differentiate_criterion(
-    posterior: Posterior, squares: FloatArray, overlaps: FloatArray, dispersion: float
+    posterior: Posterior, products: PenaltyProducts, dispersion: float
 ) -> tuple[FloatArray, FloatArray]:
     """Return the gradient and the Hessian of a `Criterion` of all strengths.
 
-    For the penalties S at the minimum θ, `squares` has each θ'Sθ, and `overlaps` each θ'S H⁻¹ Sθ.
+    The Hessian omits the Laplace term, except where that scales with the gradient.
     """
     weights, shares = posterior.objective.dense_weights, posterior.objective.dense_shares
-    squares, overlaps = squares / dispersion, overlaps / dispersion
-    gradient = squares + posterior.traces - posterior.objective.ranks
+    squares, overlaps = products.squares / dispersion, products.overlaps / dispersion
+    gradient = squares + posterior.traces - posterior.objective.ranks + products.determinant_slopes
     hessian, dense = np.diag(squares - gradient) - overlaps, slice(len(weights))
     hessian[dense, dense] = (
         np.diag(gradient[dense])
