@@ -33,6 +33,7 @@ describes the present product. Add each new entry to this index, and mark the en
 |---|---|
 | [Holds that belong to the dataset](holds-of-datasets.md) | Current |
 | [Each delivery's own change of the rates](delivery-rates.md) | Current |
+| [Judging a delivery that a compaction has diluted](diluted-deliveries.md) | Current |
 | [Models, runs and held deliveries](models-and-runs.md) | Current, except that [Holds that belong to the dataset](holds-of-datasets.md) replaces the rules of holds, imports and waiting runs |
 | [Declared bounds, and the error of a young period](declared-bounds.md) | Current |
 | [Limits that catch a bad delivery](delivery-limits.md) | Current |
@@ -117,7 +118,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Where the time goes at full size](where-time-goes.md) | Current, except that [hedges](hedges.md) replace offers |
 | [The run that was planned for 800 machines](eight-hundred-machines.md) | Current |
 | [The night of 0.7.0 on 100 machines](night-on-100-machines.md) | Current |
-- [A worker's memory on real machines](worker-memory-on-machines.md)
+| [A worker's memory on real machines](worker-memory-on-machines.md) | Current |
 | [The time in which all workers wait](coordination-time.md) | Current |
 | [Decoding Parquet](decoding.md) | Current |
 | [The column cache and its memory](column-cache.md) | Current, except that [Fewer caches, and one store](derived-store.md) removes the reservation |

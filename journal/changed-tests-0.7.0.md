@@ -62,6 +62,11 @@ An acceptance releases only the blocks of its snapshot, and a removal is judged 
   delivery's own. The model of `models/test_hold_histories.py` no longer accepts a delivery whole, and has corrections and more restores in its draws.
 - In `models/test_causes.py`, a removal without an effect behind a held night is no longer held. New cases require a hold if it moves the mean rate, or if the spread can hide it.
 
+A diluted delivery has no job of its own, and every delivery has its own rate change:
+
+- The three tests of compactions in `nights/test_undecided_deliveries.py` moved to `nights/test_diluted_deliveries.py`. They require the hold on the diluted delivery, but no history entry for it, since no job fits its snapshot.
+- In `refit/test_delivery_rates.py`, several removals and a changed `where` expected no figure. They now expect that of a real refit, or a null if the files are gone.
+
 Holds are no longer part of results:
 
 - `test_hold_outlives_the_history` no longer expects a `refused` entry in place of the expired holder, and still requires the hold. The test of expiry in

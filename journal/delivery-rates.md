@@ -17,7 +17,6 @@ Only the last was built. The others were rejected on paper.
 | One Newton step from the previous estimate, with the delivery's gradient | Chosen |
 
 The previous fit's gradient over its own rows is zero, or that of its penalty. So the gradient of the kept rows is minus that of the removed ones, and a removal is measured without its files.
-If several deliveries remove rows, only their total is known, and they get no figure. A delivery without a figure is judged by the earlier rules.
 
 The other deliveries are cleared only if their figures add up to at most the limit, since that sum bounds their joint change. No threshold was added.
 
@@ -44,7 +43,19 @@ and one over each delivery's. Without a log link and an intercept, each delivery
 
 `benchmarks/false_holds.py` gave the same counts as [before](holds-of-datasets.md#false-holds): no false hold in 222 runs without a fault, none in 169 with reverts, and 21 in 174 with corrections.
 
-## What remains
+## Every model
 
-There is no figure for a model with `alpha`, with constraints or fused levels, or with wide factors that are not frozen: the step would need their solvers. Nor is there one after an update of the
-response, the weights or `where`, because the earlier model may then be invalid for the new rows, and that would refuse the job. `test_undecided_deliveries.py` has an expected failure.
+The first version had no figure for a model with `alpha`, constraints, fused levels or wide factors, for several removals, or after an update of the response, the weights or `where`.
+A missing figure counted as 0, and a new month was scored as the latest one, which diluted its change.
+
+| Case | Now |
+|---|---|
+| Kinks and constraints | The fit's own solver takes two steps, with and without the delivery's gradient, and the figure is their difference. So nobody needs to know the subgradient at the previous estimate. `alpha` grows with the rows, as in a refit |
+| Wide factors | Conjugate gradients on the dense terms and one factor's levels. Two factors take a step each, without their cross table, so the dense change counts twice |
+| A new month | The step uses the levels of the present rows |
+| An update | The earlier model is bound to the present rows, in [optional exchanges](diluted-deliveries.md#the-design), which cannot refuse the job |
+| Several removals | The removed files are read. One removal may lack its files, since the total is known |
+| A restatement of a restatement | No id shows which removed file a new one replaces, so such a chain has one joint figure |
+| A backlog | Each delivery's record lists its removals |
+
+In `test_delivery_rates.py`, each of these figures is within 20% of a real refit with only that delivery. One that is still missing is null, and holds its delivery.

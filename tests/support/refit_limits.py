@@ -28,7 +28,9 @@ def fit_claims(terms=TERMS, frame=OLD, **settings):
     return fit_locally(frame, f"claims ~ {terms}", exposure="exposure", **settings)
 
 
-def run_night(previous, new, bounds=DEFAULT_BOUNDS, model=None, old=OLD, exchanges=None):
+def run_night(
+    previous, new, bounds=DEFAULT_BOUNDS, model=None, old=OLD, exchanges=None, replaced=None
+):
     """Refit to `old` and the files `new`, or fit the `model` of these settings to them."""
     sources = [create_source(frame, path) for path, frame in {"old": old, **new}.items()]
     blocks = [Block(path, path, len(frame)) for path, frame in new.items()]
@@ -37,7 +39,8 @@ def run_night(previous, new, bounds=DEFAULT_BOUNDS, model=None, old=OLD, exchang
     if model:
         program = fit_model(ModelSpecification(**model), FitOptions())
         program = compare_fit(program, saved, blocks, bounds)
-    document = complete_document(run_program(program, sources, exchanges))
+    others = [create_source(frame, path) for path, frame in (replaced or {}).items()]
+    document = complete_document(run_program(program, sources, exchanges, others))
     assert list_limit_problems(document) == []
     return document
 

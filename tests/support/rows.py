@@ -19,7 +19,7 @@ from fewround.passes.execution import run_request
 from fewround.passes.pilot.sampling import Sampler
 from fewround.passes.row_cache import RowCache
 from fewround.programs.execution import describe_data_errors
-from fewround.protocol.aggregate import Aggregate, merge_aggregates, pack_result
+from fewround.protocol.aggregate import Aggregate, DataError, merge_aggregates, pack_result
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.results import Result, convert_to_document
@@ -142,10 +142,11 @@ def _select_blocks(sources, block_ids):
             yield source
 
 
-def run_program(program, sources, exchanges=None):
+def run_program(program, sources, exchanges=None, replaced=()):
     """Return the program's value, a `Result` as JSON. Append each `Exchange` to `exchanges`.
 
     Requests and replies pass through the codec. A refusal of data errors has them as `errors`.
+    The sources `replaced` are no rows of the snapshot. Any other absent block is an error.
     """
     aggregate = None
     while True:
@@ -161,9 +162,15 @@ def run_program(program, sources, exchanges=None):
             source.new_block_ids = exchange.new_block_ids
         replies = [
             _decode_aggregate(encode_value(compute_reply(request, source)))
-            for source in _select_blocks(sources, exchange.block_ids)
+            for source in _select_blocks(
+                [*sources, *replaced] if exchange.block_ids else sources, exchange.block_ids
+            )
         ]
+        if exchange.is_optional and not replies:
+            replies = [Aggregate(errors=[DataError("unreadable_block", "", "")])]
         aggregate = merge_aggregates(replies)
+        if aggregate.errors and exchange.is_optional:
+            continue
         if aggregate.errors:
             blocks = tuple(Block(each.block_id, each.block_id, each.row_count) for each in sources)
             refusal = describe_data_errors(aggregate.errors, Snapshot("table", "1", blocks))

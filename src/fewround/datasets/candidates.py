@@ -3,9 +3,11 @@
 No I/O. The workers' files only supply row counts and placement, and never select a block.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from fewround.block_ids import pack_ids
@@ -16,11 +18,19 @@ from fewround.datasets.path_index import PathIndex
 from fewround.datasets.row_counts import DeliveryResult, check_row_counts
 from fewround.protocol.block_table import PackedBlocks, get_identity
 from fewround.protocol.commit import Obstacle
-from fewround.protocol.deliveries import Addition, Delivery
+from fewround.protocol.deliveries import ROW_COUNT_TYPE, UNKNOWN_ROW_COUNT, Addition, Delivery
 from fewround.store.records import HeldBlock
 
 # With more additions, the next snapshot's table is worth comparing with that of the held blocks.
 _MINIMUM_SHARED_COUNT = 2**12
+
+
+class SupersededChange(NamedTuple):
+    """These are fields of `DeliveryRecord`."""
+
+    added_ids: bytes
+    removed_ids: bytes
+    added_row_counts: bytes
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,7 +40,11 @@ class Candidate:
     changes: DiskChanges  # relative to the candidate, whose blocks it has
     paths: PathIndex
     obstacles: list[Obstacle]
-    added_ids: list[bytes]  # of each delivery but the last, as in `DeliveryRecord`
+    superseded: list[SupersededChange]  # of each delivery but the last
+
+    @property
+    def added_ids(self) -> list[bytes]:
+        return [change.added_ids for change in self.superseded]
 
 
 def create_candidate(
@@ -71,7 +85,7 @@ def create_candidate(
             misspelled.append(describe_path(path))
         return HeldBlock(block_id, path, block.row_count, block.holders, locations, table)
 
-    blocks, obstacles, added_ids = latest, list[Obstacle](), list[bytes]()
+    blocks, obstacles, superseded = latest, list[Obstacle](), list[SupersededChange]()
     earlier: list[tuple[DeliveryResult, list[str]]] = []  # with its added keys
     for delivery in deliveries:
         parent, applied = (
@@ -80,9 +94,8 @@ def create_candidate(
         )
         blocks, obstacles = applied.blocks, obstacles or applied.obstacles
         if delivery is not deliveries[-1]:
-            differences = blocks.entries.compare_entries(parent.entries)
-            added_keys = [key for key, old, _ in differences if not old]
-            added_ids.append(pack_ids(added_keys).tobytes())
+            added_keys, change = _describe_change(parent, blocks, missing_ids)
+            superseded.append(change)
             result = DeliveryResult(delivery, blocks.row_count)
             if any(block_id in blocks for block_id in missing_ids):
                 glob_obstacles = check_uncounted_globs(parent, delivery)
@@ -120,7 +133,22 @@ def create_candidate(
         or _check_availability(missing, changes)
         or (check_row_counts(results, expected_row_count) if results else [])
     )
-    return Candidate(changes, paths, obstacles, added_ids)
+    return Candidate(changes, paths, obstacles, superseded)
+
+
+def _describe_change(
+    parent: PackedBlocks[HeldBlock], blocks: PackedBlocks[HeldBlock], missing_ids: Container[str]
+) -> tuple[list[str], SupersededChange]:
+    """Return the added keys too."""
+    added_keys, removed_keys, row_counts = [], [], []
+    for key, old, new in blocks.entries.compare_entries(parent.entries):
+        if new and not old:
+            added_keys.append(key)
+            row_counts.append(UNKNOWN_ROW_COUNT if key in missing_ids else new.row_count)
+        elif not new:
+            removed_keys.append(key)
+    arrays = pack_ids(added_keys), pack_ids(removed_keys), np.array(row_counts, ROW_COUNT_TYPE)
+    return added_keys, SupersededChange(*(array.tobytes() for array in arrays))
 
 
 def _share_placement(

@@ -21,14 +21,17 @@ _MAXIMUM_LINE_COUNT = 100
 
 
 def resume_program(
-    program: Program, aggregates: Sequence[Aggregate] | None, snapshot: Snapshot
+    program: Program,
+    aggregates: Sequence[Aggregate] | None,
+    snapshot: Snapshot,
+    is_optional: bool = False,
 ) -> Exchange | Result:
     """Resume `program` with the sum of the packed `aggregates`, or start it if they are None.
 
-    The snapshot's schema answers a request for column types.
+    The snapshot's schema answers a request for column types. `is_optional` is that of the exchange.
     """
     merged = None if aggregates is None else merge_aggregates(aggregates)
-    if merged and merged.errors:
+    if merged and merged.errors and not is_optional:
         raise describe_data_errors(merged.errors, snapshot)
     try:
         step = next(program) if merged is None else program.send(merged)

@@ -9,7 +9,7 @@ from fewround.passes.zone_rules import require_equal_zone_rules
 from fewround.programs.attachments import run_with_attachments
 from fewround.programs.fit import fit_model
 from fewround.programs.refit.changes import Bounds
-from fewround.programs.refit.delivery_rates import DeliveryGroup
+from fewround.programs.refit.delivery_groups import DeliveryGroup
 from fewround.programs.refit.refit import compare_fit, refit_model
 from fewround.programs.review.description import describe_dataset
 from fewround.programs.review.impact import ImpactOptions, analyze_impact

@@ -14,6 +14,8 @@ DeliveryName = Annotated[str, Meta(pattern=_NAME_PATTERN)]
 _SnapshotId = Annotated[str, Meta(min_length=1, max_length=200)]
 _MAXIMUM_NAME_BYTES = 250  # of the 255 that a file's name can have, ".json" takes the rest
 RETAINED_DIRECTORY = "_retained"
+ROW_COUNT_TYPE = "<i8"
+UNKNOWN_ROW_COUNT = -1  # of a block that a backlog has added and removed, and that no worker had
 # What identifies a row of a dataset without key columns. With "none", rows may repeat.
 RowIdentity = Literal["all_columns", "none"]
 
@@ -96,3 +98,7 @@ class DeliveryRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     settled_reverts: tuple[str, ...] = ()  # of a full list, which states all restored blocks
     # The blocks of reverts that it has affected while keeping restored ones, 16 bytes each.
     settled_ids: bytes = b""
+    # Only if `is_superseded`, and not before release 0.7.0: the ids of its removed blocks, and a
+    # `ROW_COUNT_TYPE` for each of `added_ids`.
+    removed_ids: bytes | None = None
+    added_row_counts: bytes = b""

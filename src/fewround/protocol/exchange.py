@@ -2,15 +2,17 @@
 
 A program is a generator. In `run_exchange`, it has every row of the snapshot added to the result
 of a request exactly once. It returns the result of its job or raises `RefusalError`.
-If a result has data errors, the coordinator refuses the job and does not resume the program.
+If a result has data errors, the coordinator refuses the job and does not resume the program,
+unless the exchange is optional.
 """
 
 from collections.abc import Generator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, Generic, Protocol
 
 from msgspec import Struct
 
+from fewround.errors import RefusalError
 from fewround.protocol import results
 from fewround.protocol.aggregate import Aggregate, Label, Result, unpack_result
 from fewround.protocol.schema import ColumnTypes
@@ -95,6 +97,9 @@ class Exchange:
     block_ids: frozenset[str] | None = None  # the snapshot's blocks to cover; None covers all
     # Blocks that a stored pass sums separately. Each worker is told only of its own.
     new_block_ids: frozenset[str] = frozenset()
+    # The program gets a reply with data errors too. In a run, `block_ids` may then have replaced
+    # blocks, and one that is gone is such an error.
+    is_optional: bool = False
 
 
 # A part of a program, which `yield from` runs.
@@ -107,6 +112,22 @@ def run_exchange(name: str, request: Request[Result], **options: Any) -> Steps[R
     """Return the result of `request` over all rows. `options` are fields of `Exchange`."""
     aggregate = yield Exchange(name, request, **options)
     return unpack_result(aggregate, request.create_result())
+
+
+def run_optional_steps(steps: Steps[Result]) -> Steps[Result | None]:
+    """Return the result of `steps`, or None if their rows would refuse the job."""
+    try:
+        exchange = next(steps)
+        while True:
+            reply = yield replace(exchange, is_optional=True)
+            if reply.errors and not exchange.is_optional:
+                return None
+            exchange = steps.send(reply)
+    except StopIteration as stop:
+        result: Result = stop.value
+        return result
+    except RefusalError:
+        return None
 
 
 class ExchangeRunner(Protocol):

@@ -17,6 +17,8 @@ from fewround.protocol.results import (
 
 RATIO_RANGE = (1e-12, 1e12)  # of `NewBlocks.lower` and `upper`
 LARGEST_SUFFIX = "/largest files"  # of a group of a delivery's blocks; no name has a slash
+REPLACED_SUFFIX = "/replaced files"  # of a diluted delivery's own blocks
+ESTIMATED_SUFFIX = "/estimate from the merged files"  # likewise, if those cannot be read
 ALL_DELIVERIES = ""  # in `delivery_rate_changes`, the name of the only delivery
 
 LIMIT_TITLES: dict[LimitName, str] = {
@@ -136,9 +138,23 @@ def list_findings(changes: RefitChanges) -> list[str]:
     sentences = (
         options and f"The model differs from that of the previous fit in: {options}.",
         *map(describe_rescaled_columns, parts),
+        _describe_estimates(changes),
         describe_removal(changes.removed_blocks),
     )
     return list(filter(None, dict.fromkeys(sentences)))
+
+
+def _describe_estimates(changes: RefitChanges) -> str:
+    """Return a sentence that names the deliveries without figures of their own, or nothing."""
+    figures = (changes.new_blocks and changes.new_blocks.deliveries) or {}
+    names = [
+        key.removesuffix(ESTIMATED_SUFFIX) for key in figures if key.endswith(ESTIMATED_SUFFIX)
+    ]
+    text = abbreviate_names(map(repr, names))
+    return text and (
+        f"Delivery {text} was merged into far more rows, and no worker can read its own files. So "
+        "it breaks a limit unless the merged files rule that out."
+    )
 
 
 def describe_rescaled_columns(blocks: NewBlocks | None) -> str:

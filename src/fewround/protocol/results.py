@@ -416,7 +416,7 @@ class RefitChanges(Record, kw_only=True):
     removed_blocks: RemovedBlocks | None = None
     changed_options: list[str] | None = None  # of the model, such as "table zones"
     # By delivery, its own root mean square change; see `programs.refit.delivery_rates`.
-    delivery_rate_changes: dict[str, float] | None = None
+    delivery_rate_changes: dict[str, float | None] | None = None
 
 
 class ShapeEstimate(Record, kw_only=True):

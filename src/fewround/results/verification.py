@@ -148,7 +148,7 @@ def _check_limits(changes: RefitChanges, has_mean_bounds: bool) -> Iterator[str]
             "mean_rate_change": (changes.rate_change, rate_bound),
             "rms_rate_change": (limit.value, rate_bound),
             "delivery_ratio": (compute_delivery_ratio(blocks), limit.bound),
-            "column_means": (limit.value if limit.means else 0, 0),
+            "column_means": (limit.value if limit.means or limit.value is None else 0, 0),
             "delivery_rate_change": (limit.value if limit.value in values else 0, rate_bound),
         }[limit.name]
         expected = create_limit(limit.name, value, bound)

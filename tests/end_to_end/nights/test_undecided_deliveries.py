@@ -1,12 +1,10 @@
 """Deliveries whose effects hide each other. The README lists the expected failures."""
 
-import shutil
-
 import pandas as pd
 import pytest
 
 from fewround import DeliveryWriter
-from tests.support.cluster import run_cluster, wait_until
+from tests.support.cluster import run_cluster
 from tests.support.runs import FORMULA, Portfolio, create_rows
 
 
@@ -23,51 +21,6 @@ def portfolio(cluster, tmp_path):
     created = Portfolio(cluster, tmp_path)
     created.create_model()
     return created
-
-
-def compact_missed_deliveries(portfolio, rate):
-    """Return the path of the delivery that compacts them."""
-    portfolio.run_delivery("1", create_rows(1, 60_000))
-    portfolio.commit_delivery("2", create_rows(2, 1500, rate=rate))
-    portfolio.commit_delivery("3", create_rows(3, 12_000))
-    rows = portfolio.get_rows().query("record >= 20_000_000")
-    return portfolio.deliver("4", rows, remove=["2", "3"])
-
-
-@pytest.mark.parametrize("rate", [0, 0.6])
-def test_delivery_that_is_compacted_before_any_run_is_held_if_it_is_faulty(portfolio, rate):
-    portfolio.create_model("b")
-    path = compact_missed_deliveries(portfolio, rate)
-    for _ in range(2):
-        portfolio.run("--delivery", path, exit_code=0 if rate else 3)
-    expected = {"4": "published"} if rate else {"2": "held", "4": "held"}
-    assert portfolio.get_history() == portfolio.get_history("b") == {"1": "published", **expected}
-
-
-def test_compacted_faulty_delivery_is_held_after_an_outage(tmp_path):
-    for name in "abc":
-        (tmp_path / "data" / name).mkdir(parents=True)
-        (tmp_path / name).mkdir()
-    with run_cluster(tmp_path / "data", tmp_path / "state") as cluster:
-        portfolio, *others = (Portfolio(cluster, tmp_path / name, name) for name in "abc")
-        for other in others:  # their workers confirm the writes during the outage
-            other.commit_delivery("1", create_rows(1))
-        portfolio.create_model()
-        client, path = cluster.client, compact_missed_deliveries(portfolio, 0)
-        client.commit_dataset(portfolio.dataset, delivery=path)
-        cluster.kill("a")
-        run = client.submit_run(portfolio.dataset, snapshot="latest")
-        wait_until(lambda: any(job["status"] == "delayed" for job in client.list_jobs()))
-        cluster.restart("a")
-        client.wait_for_run(run)
-        assert portfolio.get_history() == {"1": "published", "2": "held", "4": "held"}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no worker has its files any more")
-def test_faulty_delivery_that_is_compacted_and_deleted_before_any_run_is_held(portfolio):
-    path = compact_missed_deliveries(portfolio, 0)
-    shutil.rmtree(portfolio.root / "_retained")
-    portfolio.run("--delivery", path, exit_code=3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first fit scores no parts")
@@ -112,10 +65,7 @@ def test_distorted_relativities_behind_another_cause_stay_held(portfolio, cause)
     assert run_last_night(portfolio, 300_000) == "held"
 
 
-UNMEASURED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no own figure")
-
-
-@pytest.mark.parametrize("options", [{}, pytest.param({"alpha": 1e-6}, marks=UNMEASURED)])
+@pytest.mark.parametrize("options", [{}, {"alpha": 1e-6}])
 def test_delivery_that_cancels_the_rate_change_of_a_held_one_stays_held(portfolio, options):
     portfolio.client.update_model(portfolio.get_name("a"), **options)
     publish_history(portfolio)

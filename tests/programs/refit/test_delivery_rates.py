@@ -4,7 +4,7 @@ import pandas as pd
 import pytest
 
 from fewround.programs.refit.changes import Bounds
-from fewround.programs.refit.delivery_rates import DeliveryGroup
+from fewround.programs.refit.delivery_groups import DeliveryGroup
 from tests.support.fits import create_policies, fit_locally
 from tests.support.refit_limits import OLD, fit_claims, get_limits, list_broken_names, run_night
 
@@ -17,6 +17,10 @@ MODELS = [
     ("claims ~ C(area) + age", {"family": "tweedie", "power": 1.5}),
     ("claims ~ C(area) + age", {"family": "gaussian"}),
     ("I(claims > 0) ~ C(area) + age", {"family": "binomial"}),
+    ("claims ~ C(area) + fuel + age", {"exposure": "exposure", "alpha": 0.01}),
+    ("claims ~ C(area) + fuel + age", {"exposure": "exposure", "alpha": 0.002, "l1_ratio": 1}),
+    ("claims ~ increasing(C(area)) + bounded(fuel, upper=0.01)", {"exposure": "exposure"}),
+    ("claims ~ fused(C(area), strength=30) + fuel", {"exposure": "exposure"}),
 ]
 
 
@@ -56,10 +60,61 @@ def test_removal_counts_only_for_its_delivery():
     assert changes["delivery_rate_changes"] == pytest.approx(expected, rel=0.2)
 
 
-def test_several_removals_have_no_change_of_their_own():
-    new = {name: create_distorted_rows(9000, seed) for seed, name in enumerate("abc", 1)}
-    bounds = create_bounds(a={"removed_share": 0.1}, b={"replaces_removal": True}, c={})
-    assert list(run_night(fit_claims(), new, bounds)["changes"]["delivery_rate_changes"]) == ["c"]
+@pytest.mark.parametrize("retained", ["ab", "a", ""])
+def test_several_removals_need_the_files_of_all_but_one(retained):
+    removed = {"a": create_distorted_rows(12_000, 1), "b": create_distorted_rows(5000, 2, 1)}
+    new = {name: create_policies(9000, seed) for seed, name in enumerate("abc", 3)}
+    previous = fit_claims(frame=pd.concat([OLD, *removed.values()], ignore_index=True))
+    fields = {
+        x: {"removed_ids": {f"old {x}"}, "removed_share": len(removed[x]) / 107_000} for x in "ab"
+    }
+    replaced = {f"old {name}": removed[name] for name in retained}
+    document = run_night(previous, new, create_bounds(**fields, c={}), replaced=replaced)
+    expected = {}
+    for name in new:
+        rows = pd.concat([OLD, *(removed[x] for x in removed if x != name)], ignore_index=True)
+        change = pytest.approx(compute_exact_change(previous, {name: new[name]}, rows), rel=0.2)
+        expected[name] = change if retained or name == "c" else None
+    assert document["changes"]["delivery_rate_changes"] == expected
+
+
+@pytest.mark.parametrize("model", [None, {"formula": "claims ~ 1", "exposure": "exposure"}])
+def test_new_month_gets_a_coefficient(model):
+    old, rows = OLD.assign(month="2030-01"), create_policies(15_000, 1).assign(month="2030-02")
+    previous = fit_claims("C(area) + C(month)", old)
+    new = {"a": rows.assign(claims=rows.claims * (rows.index % 4 > 0)), "b": old[:10]}
+    document = run_night(previous, new, create_bounds(a={}, b={}), model, old)
+    expected = compute_exact_change(previous, {"a": new["a"]}, old)
+    assert document["changes"]["delivery_rate_changes"]["a"] == pytest.approx(expected, rel=0.2)
+
+
+@pytest.mark.parametrize(
+    "terms", ["C(code, credibility=40)", "C(code, credibility=40) + C(model, credibility=auto)"]
+)
+@pytest.mark.parametrize("has_removal", [False, True])
+def test_wide_effects_count(terms, has_removal):
+    def add_codes(rows):
+        return rows.assign(
+            code=(rows.index % 2500).astype(str), model=(rows.index % 2203).astype(str)
+        )
+
+    old, rows = add_codes(OLD), add_codes(create_policies(20_000, 1))
+    faulty = rows.assign(claims=rows.claims * (rows.index % 2 * 2))
+    previous = fit_claims(f"fuel + {terms}", pd.concat([old, *[faulty] * has_removal]))
+    assert previous["wide"]
+    new = {
+        "faulty": rows if has_removal else faulty,
+        "correct": add_codes(create_policies(9000, 2)),
+    }
+    bounds = create_bounds(0.001, faulty={"removed_share": 0.18 * has_removal}, correct={})
+    changes = run_night(previous, new, bounds, old=old)["changes"]["delivery_rate_changes"]
+    expected = {
+        "faulty": compute_exact_change(previous, {"faulty": new["faulty"]}, old),
+        "correct": compute_exact_change(
+            previous, {"correct": new["correct"]}, pd.concat([old, *[faulty] * has_removal])
+        ),
+    }
+    assert changes == pytest.approx(expected, rel=0.2)
 
 
 @pytest.mark.parametrize("is_held", [False, True])
@@ -76,6 +131,14 @@ def test_deliveries_that_cancel_are_measured_only_behind_a_hold(is_held):
 def test_delivery_is_measured_under_the_model_before_an_update(settings):
     previous, new = fit_claims(), {"new": create_distorted_rows(12_000, 1)}
     model = {"formula": "claims ~ 1", "exposure": "exposure", **settings}
-    expected = None if settings else {"": compute_exact_change(previous, new)}
-    actual = run_night(previous, new, model=model)["changes"].get("delivery_rate_changes")
-    assert actual == (expected and pytest.approx(expected, rel=0.2))
+    actual = run_night(previous, new, model=model)["changes"]["delivery_rate_changes"]
+    assert actual == pytest.approx({"": compute_exact_change(previous, new)}, rel=0.2)
+
+
+def test_rows_that_the_model_before_an_update_cannot_fit_have_no_change():
+    rows = create_policies(12_000, 1)
+    new = {"new": rows.assign(claims=rows.claims - (rows.age <= 40))}
+    model = {"formula": "claims ~ 1", "exposure": "exposure", "where": "age > 40"}
+    assert run_night(fit_claims(), new, model=model)["changes"]["delivery_rate_changes"] == {
+        "": None
+    }

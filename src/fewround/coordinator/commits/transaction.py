@@ -189,8 +189,8 @@ async def commit_dataset(
         return replace(outcome, proposal=proposal)
 
     records = [
-        replace(record, is_superseded=True, added_ids=added_ids)
-        for record, added_ids in zip(statement.records[:-1], candidate.added_ids, strict=False)
+        replace(record, is_superseded=True, **own._asdict())
+        for record, own in zip(statement.records[:-1], candidate.superseded, strict=False)
     ]
     records += (
         replace(

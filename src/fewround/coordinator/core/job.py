@@ -117,6 +117,10 @@ class JobRun:
             self.is_started or self.request or self.delay_reason or self.shared_delay_reason
         )
 
+    @property
+    def has_lost_blocks(self) -> bool:
+        return bool(self._removed_block_ids)
+
     def request_exchange(
         self, request: ExchangeRequested, epoch: int, planner: AssignmentPlanner
     ) -> None:

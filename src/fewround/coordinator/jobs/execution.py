@@ -17,6 +17,7 @@ from fewround.coordinator.core.events import (
     PriorityRaised,
     ResumeProgram,
 )
+from fewround.coordinator.core.job import JobRun
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.foreground import run_in_foreground
 from fewround.coordinator.jobs.job_memory import (
@@ -25,6 +26,7 @@ from fewround.coordinator.jobs.job_memory import (
     estimate_request_bytes,
 )
 from fewround.coordinator.jobs.levels_cache import LevelsCache, get_cached_request
+from fewround.coordinator.jobs.replaced_blocks import ReplacedBlocks, has_replaced_blocks
 from fewround.coordinator.jobs.resumption.exchange_log import ExchangeLog
 from fewround.coordinator.manifests.documents import ExchangeRecord
 from fewround.errors import RefusalError
@@ -37,6 +39,7 @@ from fewround.programs.refit.preparation import list_next_requests
 from fewround.protocol.aggregate import (
     NO_SUMS,
     Aggregate,
+    DataError,
     compact_aggregate,
     list_label_limits,
     merge_aggregates,
@@ -84,6 +87,7 @@ class Execution:
         self._program: Program | None = program
         # If it is set, a job that must wait for its admission discards its program until then.
         self.reload_program: Callable[[], Awaitable[Program]] | None = None
+        self.replaced_blocks: ReplacedBlocks | None = None  # of a run after several deliveries
         self._members = members
         self._levels = levels
         self._log = log
@@ -96,13 +100,18 @@ class Execution:
         self._reply_shape, self._label_limits = (0, 0), dict[str, int]()  # of the present exchange
         self._round_count = self._replayed_bytes = 0
         self._is_open = self._is_computing = False
+        self._is_optional = False  # the present exchange
+
+    def get_core_job(self) -> JobRun | None:
+        """Return the core's job that has the present exchange."""
+        other_id = self.replaced_blocks and self.replaced_blocks.job_id
+        return self._driver.core.jobs.get(other_id or self._job.job_id)
 
     def describe_progress(self, status: JobStatus) -> JobStatus:
         """Return `status` with the job's present state, progress and reason of delay."""
         if self.followed_execution:
             return self.followed_execution.describe_progress(status)
-        run = self._driver.core.jobs.get(self._job.job_id)
-        if run is None:
+        if (run := self.get_core_job()) is None:
             return status
         covered = run.exchange.covered_row_count if run.exchange else 0
         is_queued = run.waits_for_memory or not (run.is_started or run.scan.pending)
@@ -269,11 +278,11 @@ class Execution:
                 await self._memory.reserve_bytes(estimate_label_bytes(reply, self._label_limits))
             replies = None if reply is None else [reply]  # the program gets a copy
             step = await self._memory.run_step(
-                resume_program, self._program, replies, self.snapshot
+                resume_program, self._program, replies, self.snapshot, self._is_optional
             )
             if not isinstance(step, Exchange):
                 return step
-            template = step.request.create_result()
+            template, self._is_optional = step.request.create_result(), step.is_optional
             self._reply_shape = pack_result(template).shape
             self._label_limits = list_label_limits(template)
             del template, replies, reply
@@ -309,6 +318,8 @@ class Execution:
             with self.release_slot():
                 return pack_result(await self._publish_files(exchange.request))
         with self._memory.hold_replies(self._reply_shape[0], len(self._members)):
+            if self.replaced_blocks and await has_replaced_blocks(exchange, self.snapshot):
+                return await self._read_replaced_blocks(exchange, self.replaced_blocks)
             record = await self._memory.wait_for_exchange(self._run_exchange(exchange))
             self.records.append(record)
             reply, compact = await run_in_foreground(
@@ -320,17 +331,25 @@ class Execution:
             self._levels.add_reply(self.snapshot, levels, reply)
         return reply
 
+    async def _read_replaced_blocks(self, exchange: Exchange, blocks: ReplacedBlocks) -> Aggregate:
+        self._phase, request = exchange.name, self._create_request(exchange)
+        with self.release_slot():
+            if (result := await blocks.run_exchange(self._job, request)) is None:
+                return Aggregate(errors=[DataError("unreadable_block", "", "A file is gone.")])
+        reply, compact = await run_in_foreground(
+            _merge_replies, result, priority=self._job.priority
+        )
+        if not reply.errors:
+            self._log.add_exchange(exchange, request.digest, compact, None)
+        return reply
+
     def _compute_digest(self, exchange: Exchange, request: bytes) -> str:
         """Return the `Token.digest` of `exchange`, whose encoded request is `request`."""
         snapshot, estimate = self.snapshot, exchange.details.estimate or ()
         estimate_digest = compute_estimate_digest(snapshot.dataset, snapshot.id, estimate)
         return f"{xxhash.xxh3_64_hexdigest(request)}/{estimate_digest}"
 
-    async def _run_exchange(self, exchange: Exchange) -> ExchangeRecord:
-        job_id = self._job.job_id
-        self._phase = exchange.name
-        self._round_count += exchange.name == ROUND_NAME
-        start_time, start_bytes = time.perf_counter(), self._driver.byte_counts[job_id]
+    def _create_request(self, exchange: Exchange) -> ExchangeRequested:
         request = encode_value(exchange.request)
         if len(request) > _MAXIMUM_TASK_REQUEST_BYTES:
             message = (
@@ -346,22 +365,27 @@ class Execution:
                 "Check the model and any saved fit for extreme or edited values."
             )
             raise RefusalError("invalid_model", message) from None
-        result = await self._driver.run_exchange(
-            ExchangeRequested(
-                job_id=job_id,
-                request=request,
-                digest=self._compute_digest(exchange, request),
-                reply_shape=self._reply_shape,
-                label_limits=self._label_limits,
-                holds_replies=self._memory.holds_replies,
-                accepts_quorum=exchange.accepts_quorum,
-                quorum_share=exchange.quorum_share,
-                block_ids=exchange.block_ids,
-                new_block_ids=exchange.new_block_ids,
-                measures_speed=not exchange.request.is_stored,
-                allows_subtotals=True,
-            )
+        return ExchangeRequested(
+            job_id=self._job.job_id,
+            request=request,
+            digest=self._compute_digest(exchange, request),
+            reply_shape=self._reply_shape,
+            label_limits=self._label_limits,
+            holds_replies=self._memory.holds_replies,
+            accepts_quorum=exchange.accepts_quorum,
+            quorum_share=exchange.quorum_share,
+            block_ids=exchange.block_ids,
+            new_block_ids=exchange.new_block_ids,
+            measures_speed=not exchange.request.is_stored,
+            allows_subtotals=True,
         )
+
+    async def _run_exchange(self, exchange: Exchange) -> ExchangeRecord:
+        job_id = self._job.job_id
+        self._phase = exchange.name
+        self._round_count += exchange.name == ROUND_NAME
+        start_time, start_bytes = time.perf_counter(), self._driver.byte_counts[job_id]
+        result = await self._driver.run_exchange(self._create_request(exchange))
         seconds = time.perf_counter() - start_time
         metrics.EXCHANGE_SECONDS.labels(exchange.name).observe(seconds)
         for cause, count in result.discarded.items():

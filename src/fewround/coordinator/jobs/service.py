@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from functools import partial
 from typing import Any, cast
@@ -37,6 +37,7 @@ from fewround.coordinator.jobs.levels_cache import LevelsCache
 from fewround.coordinator.jobs.outputs import Outputs
 from fewround.coordinator.jobs.preparations import schedule_preparation
 from fewround.coordinator.jobs.removed_files import FileComparisons
+from fewround.coordinator.jobs.replaced_blocks import ReplacedBlocks
 from fewround.coordinator.jobs.resumption.exchange_log import ExchangeLog, LogBudget
 from fewround.coordinator.manifests.documents import abbreviate_status, encode_unsuccessful_job
 from fewround.coordinator.models.lineage import Lineage
@@ -182,17 +183,11 @@ class JobService:
 
     def is_delayed(self, job_id: str, readable: Snapshot | None = None) -> bool:
         """Return whether the job lacks rows. With `readable`, those must not be that snapshot's."""
-        run = self._driver.core.jobs.get(job_id)
+        job = self.active.get(job_id)
+        run = job.execution.get_core_job() if job and job.execution else None
         if run is None or readable is None:
             return bool(run and run.delay_reason)
         return run.is_delayed_by_other_rows(readable)
-
-    def may_have_blocks(self, dataset: str, block_ids: Iterable[str]) -> bool:
-        """Return False if every member has reported its files, and one block is not among them."""
-        locations = self._driver.core.get_locations(dataset)
-        if not locations.inventories.keys() >= set(self._repository.datasets[dataset].members):
-            return True
-        return all(holders for _, holders in locations.find_holders((x, 0, 1) for x in block_ids))
 
     def get_status(self, job_id: str) -> JobStatus:
         status = catalog.get_job(self._repository, job_id)
@@ -353,7 +348,7 @@ class JobService:
             )
             if status.model and new_blocks:
                 deliveries = await self.lineage.group_new_blocks(
-                    status.dataset, previous.snapshot, snapshot.id
+                    status.dataset, previous.snapshot, snapshot.id, status.model
                 )
                 self.active[status.job_id].unheld_deliveries = frozenset(
                     name for name, group in deliveries.items() if not group.is_held
@@ -401,6 +396,10 @@ class JobService:
             publish_files,
             estimate_fit_bytes(fits.values()),
         )
+        if previous and deliveries:
+            add_blocks = self.lineage.add_replaced_blocks
+            extend = partial(add_blocks, snapshot, previous.snapshot, deliveries)
+            execution.replaced_blocks = ReplacedBlocks(self._driver, set(members), extend)
         self.active[status.job_id].execution = execution
         is_large = self.active[status.job_id].usage.byte_count >= _MINIMUM_RELOADED_BYTES
         if is_large and not (is_committed or status.model or publish_files):

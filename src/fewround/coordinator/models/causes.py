@@ -4,9 +4,13 @@ import math
 from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fewround.protocol.limits import (
     ALL_DELIVERIES,
+    ESTIMATED_SUFFIX,
     LARGEST_SUFFIX,
+    REPLACED_SUFFIX,
     compute_delivery_ratio,
     create_limit,
     list_broken_limits,
@@ -18,6 +22,7 @@ from fewround.protocol.results import LimitName, NewBlocks, RefitChanges
 _RATE_LIMITS: tuple[LimitName, ...] = ("mean_rate_change", "rms_rate_change")
 # Of `max_rate_change`. The effect of removals is a difference from an estimate, so it has a margin.
 _REMOVAL_BOUND_SHARE = 0.5
+_SUFFIXES = ("", LARGEST_SUFFIX, REPLACED_SUFFIX, ESTIMATED_SUFFIX)  # of a delivery's figures
 
 
 class NewDelivery(NamedTuple):
@@ -84,14 +89,15 @@ def select_causes(
         ratio = compute_delivery_ratio(figures[name])
         return create_limit(limit.name, ratio, limit.bound).status == "broken"
 
-    alone = changes.delivery_rate_changes or {}  # by name, the root mean square change
+    measured = (changes.delivery_rate_changes or {}).items()
+    alone = {name: math.inf if x is None else x for name, x in measured}  # root mean squares
     if len(deliveries) == 1 and ALL_DELIVERIES in alone:
         alone = {deliveries[0].name: alone[ALL_DELIVERIES]}
     proven, others, removals = list[NewDelivery](), list[NewDelivery](), set[str]()
     for item in deliveries:
         if item.name not in known:
             is_proven = item.is_out_of_bounds or breaks_mean_rate([item])
-            is_proven |= breaks_ratio(item.name) or breaks_ratio(item.name + LARGEST_SUFFIX)
+            is_proven |= any(breaks_ratio(item.name + suffix) for suffix in _SUFFIXES)
             if not is_proven and alone.get(item.name, 0.0) > rate_bound:
                 is_proven = True
                 removals.update([item.name] * item.has_removals)
@@ -138,7 +144,9 @@ def _index_figures(
         return {}
     figures = blocks.deliveries or {}
     names = [item.name for item in deliveries if item.has_additions]
-    return figures if figures.keys() & names or not names else figures | {names[-1]: blocks}
+    if figures.keys() & names or not names:
+        return figures
+    return figures | {names[-1]: replace(blocks, deliveries=None)}
 
 
 def _estimate_removal_effect(changes: RefitChanges, kept_count: int) -> float:

@@ -1,18 +1,29 @@
 """Reads a dataset's history to tell which delivery added a block, and which blocks are held."""
 
 import asyncio
-from collections import Counter, defaultdict, deque
-from collections.abc import Iterable, Mapping, Sequence, Set
-from itertools import filterfalse
+from collections import defaultdict, deque
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
+from copy import copy
+from itertools import chain, filterfalse
+from typing import cast
+
+from msgspec.structs import replace
 
 from fewround.coordinator.models import causes, records
+from fewround.coordinator.models.delivery_steps import (
+    divide_step,
+    find_dilutions,
+    find_successors,
+    group_deliveries,
+    list_ids,
+)
 from fewround.coordinator.models.holds import ChangeTrace, Step, is_suspended
 from fewround.datasets.globs import match_globs
 from fewround.lru import LruCache
-from fewround.programs.refit.delivery_rates import DeliveryGroup
-from fewround.protocol.datasets import Snapshot
+from fewround.programs.refit.delivery_groups import DeliveryGroup
+from fewround.protocol.block_table import OrderedBlocks, PackedBlocks
+from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.deliveries import DeliveryRecord
-from fewround.protocol.limits import LARGEST_SUFFIX
 from fewround.protocol.models import Change, HoldRecord
 from fewround.protocol.results import HeldDelivery, RefitChanges
 from fewround.store.records import DatasetRecord, HeldBlock
@@ -20,8 +31,6 @@ from fewround.store.repository import Repository
 
 _CACHED_BLOCK_COUNT = 2**20
 _CACHED_TRACE_COUNT = 4096
-_BLOCK_ID_BYTES = 16
-_MAXIMUM_DILUTION = 2  # a further refit is worth its time only beyond this factor
 
 
 def list_new_deliveries(dataset: DatasetRecord, previous: str, snapshot: str) -> dict[str, str]:
@@ -87,12 +96,11 @@ class Lineage:
         self._traces = LruCache[tuple[object, ...], ChangeTrace](_CACHED_TRACE_COUNT)
 
     async def group_new_blocks(
-        self, name: str, previous: str, snapshot: str
+        self, name: str, previous: str, snapshot: str, model: str | None = None
     ) -> dict[str, DeliveryGroup]:
         """Return what each delivery since `previous` has changed, if there are several.
 
-        A delivery that replaces blocks of an earlier one may have compacted them beside its new
-        rows, so its largest blocks are a group too.
+        One that an earlier held result of `model` has judged has no `dilution`.
         """
         dataset = self._repository.datasets[name]
         if snapshot not in dataset.snapshots:  # a candidate, which directly follows `previous`
@@ -100,30 +108,68 @@ class Lineage:
         deliveries = list_new_deliveries(dataset, previous, snapshot)
         if len(deliveries) < 2:
             return {}
-        groups: dict[str, DeliveryGroup] = {}
-        earlier_ids: set[str] = set()
-        replacing_ids: set[str] = set()  # of the blocks that may replace rows of `previous`
-        steps = await self._load_steps(dataset, deliveries.values())
-        removed_counts = await asyncio.to_thread(_count_removed_rows, steps)
-        snapshot_row_count = max(dataset.snapshots[snapshot].summary.row_count, 1)
-        backlog_sizes = Counter(deliveries.values())
+        steps: dict[str, Step] = {}
+        for key, step in (await self._load_steps(dataset, deliveries.values())).items():
+            own = await asyncio.to_thread(_divide_commit, dataset, key, step)
+            steps |= {x: own.get(x, own[""]) for x in deliveries if deliveries[x] == key}
+        first, last = (dataset.snapshots.get(key) for key in (previous, snapshot))
+        row_counts = [max(item.summary.row_count, 1) if item else 1 for item in (first, last)]
         held_names = {item.delivery for item in await self.list_held_deliveries(name, snapshot)}
-        for delivery, key in deliveries.items():
-            step = steps[key]
-            groups[delivery] = group = DeliveryGroup(
-                _select_additions(dataset, delivery, key, step),
-                removed_share=removed_counts[key] / backlog_sizes[key] / snapshot_row_count,
-                replaces_removal=not replacing_ids.isdisjoint(step.removed),
-                is_held=delivery in held_names,
-            )
-            if group.removed_share or group.replaces_removal:
-                replacing_ids.update(group.block_ids)
-            row_count = sum(step.removed[item] for item in earlier_ids & step.removed.keys())
-            if row_count and row_count < sum(step.added.values()):
-                largest = causes.select_largest_blocks(step.added, row_count)
-                groups[f"{delivery}{LARGEST_SUFFIX}"] = DeliveryGroup(largest)
-            earlier_ids.update(group.block_ids)
+        groups = await asyncio.to_thread(group_deliveries, steps, row_counts[1], held_names)
+        judged = self._list_judged_deliveries(dataset, previous, snapshot, model)
+        dilutions = await asyncio.to_thread(find_dilutions, steps, *row_counts)
+        reader = _SnapshotReader(self._repository, dataset)
+        for delivery, dilution in dilutions.items():
+            if delivery not in judged:
+                source = await reader.load_snapshot(deliveries[delivery])
+                blocks = [
+                    source.get_block(x.id) or replace(x, path=f"{x.id} of delivery {delivery}")
+                    for x in dilution.blocks
+                ]
+                dilution = dilution._replace(blocks=blocks)
+                groups[delivery] = groups[delivery]._replace(dilution=dilution)
         return groups
+
+    async def add_replaced_blocks(
+        self, snapshot: Snapshot, previous: str, groups: Mapping[str, DeliveryGroup]
+    ) -> Snapshot:
+        """Return `snapshot` with the other blocks of `groups`, unless their snapshots have expired.
+
+        A block that was never committed has no source, which one in shared storage would need.
+        """
+        dataset = self._repository.datasets[snapshot.dataset]
+        diluted = [x for item in groups.values() if item.dilution for x in item.dilution.blocks]
+        block_ids = {x.id for x in diluted}.union(*(item.removed_ids for item in groups.values()))
+        absent_ids = await asyncio.to_thread(list, filterfalse(snapshot.has_block, block_ids))
+        blocks: dict[str, HeldBlock | None] = {
+            x.id: HeldBlock(x.id, x.path, x.row_count, ())
+            for x in diluted
+            if not (dataset.shared or snapshot.has_block(x.id))
+        }
+        keys = {previous, *list_new_deliveries(dataset, previous, snapshot.id).values()}
+        reader, kept = _SnapshotReader(self._repository, dataset), dict[str, HeldBlock]()
+        for key in filter(keys.__contains__, list(dataset.snapshots)):
+            entries = (await reader.load_snapshot(key)).table.entries.create_view(HeldBlock)
+            found = filter(None, await asyncio.to_thread(list, entries.list_blocks(absent_ids)))
+            if dataset.is_expired(key):
+                blocks |= {block.id: None for block in found}
+            else:
+                kept |= {block.id: block for block in found}
+        table = copy(cast(PackedBlocks[HeldBlock], snapshot.table))
+        table.entries = table.entries.create_view(HeldBlock)
+        table = await asyncio.to_thread(table.apply_changes, (blocks | kept).items())
+        return replace(snapshot, id=f"{table.digest:032x}", blocks=OrderedBlocks(table))
+
+    def _list_judged_deliveries(
+        self, dataset: DatasetRecord, previous: str, snapshot: str, model: str | None
+    ) -> Collection[str]:
+        """Return those of the model's last held result between `previous` and `snapshot`."""
+        sequence = dataset.snapshots[snapshot].sequence
+        for result in reversed(records.list_results(self._repository, model) if model else ()):
+            is_earlier = result.snapshot in dataset.snapshots and result.position[0] < sequence
+            if is_earlier and result.status == "held":
+                return list_new_deliveries(dataset, previous, result.snapshot)
+        return ()
 
     async def describe_deliveries(
         self, name: str, previous: str, snapshot_id: str, changes: RefitChanges
@@ -136,7 +182,9 @@ class Lineage:
             groups = await self.group_new_blocks(name, previous, snapshot_id)
             out_of_bounds.update(() if groups else deliveries)
             for delivery, group in groups.items():
-                if await asyncio.to_thread(_has_any_path, snapshot, group.block_ids, paths):
+                replaced = group.dilution.blocks if group.dilution else ()
+                blocks = chain(replaced, map(snapshot.get_block, group.block_ids))
+                if await asyncio.to_thread(_has_any_path, blocks, paths):
                     out_of_bounds.add(delivery)
         includes_removals = not causes.is_cause_in_additions(changes)
         candidates = [Change(*item, previous, includes_removals) for item in deliveries.items()]
@@ -152,25 +200,6 @@ class Lineage:
             for change, trace in traces.items()
         ]
 
-    async def list_diluted_deliveries(
-        self, name: str, previous: str, snapshot_id: str
-    ) -> dict[str, Set[str]]:
-        """Return the blocks of each commit since `previous` that are now part of far more rows.
-
-        A correction or a restated month has about as many rows, and its own figures judge those.
-        """
-        dataset = self._repository.datasets[name]
-        keys = list(dict.fromkeys(list_new_deliveries(dataset, previous, snapshot_id).values()))
-        if len(keys) < 2:
-            return {}
-        steps, diluted = await self._load_steps(dataset, keys), dict[str, Set[str]]()
-        for index, key in enumerate(keys[:-1]):
-            later = [steps[item] for item in keys[index + 1 :]]
-            row_count = await asyncio.to_thread(_count_successor_rows, steps[key], later)
-            if row_count > _MAXIMUM_DILUTION * sum(steps[key].added.values()):
-                diluted[key] = steps[key].added.keys()
-        return diluted
-
     async def list_overwriting_deliveries(
         self, name: str, delivery: DeliveryRecord
     ) -> dict[str, str]:
@@ -179,7 +208,7 @@ class Lineage:
         if not delivery.is_superseded:
             return {}
         step = (await self._load_steps(dataset, [key]))[key]
-        if step.added.keys() >= set(_list_added_ids(delivery)):
+        if step.added.keys() >= set(list_ids(delivery.added_ids)):
             return {}
         backlog = list_new_deliveries(dataset, "", key).keys() & dataset.deliveries.keys()
         later = (x for x in sorted(backlog) if dataset.deliveries[x].sequence > delivery.sequence)
@@ -305,9 +334,12 @@ def _begin_trace(dataset: DatasetRecord, change: Change, step: Step, total: Step
     `total` is the difference from the published snapshot. A return to its blocks is no change, so
     that a revert is never held.
     """
-    additions = _select_additions(dataset, change.delivery, change.snapshot, step)
+    steps = _divide_commit(dataset, change.snapshot, step)
+    index = list(steps).index(change.delivery if change.delivery in steps else "")
+    own, *later = list(steps.values())[index:]
+    additions = find_successors(own, later)
     # A removed block that the published snapshot lacks may have replaced any of that one's.
-    removals = step.removed if step.removed.keys() <= total.removed.keys() else total.removed
+    removals = own.removed if own.removed.keys() <= total.removed.keys() else total.removed
     return ChangeTrace(
         change,
         dataset.snapshots[change.snapshot].sequence,
@@ -317,56 +349,27 @@ def _begin_trace(dataset: DatasetRecord, change: Change, step: Step, total: Step
     )
 
 
-def _count_removed_rows(steps: Mapping[str, Step]) -> Counter[str]:
-    """Return, by step, the rows that precede all `steps` and that it has removed for good."""
-    removals: dict[str, str] = {}  # the step of each such block
-    new_ids, counts = set[str](), Counter[str]()
-    for key, step in steps.items():
-        removals |= dict.fromkeys(step.removed.keys() - new_ids, key)
-        new_ids.update(item for item in step.added if removals.pop(item, None) is None)
-    for block_id, key in removals.items():
-        counts[key] += steps[key].removed[block_id]
-    return counts
-
-
-def _count_successor_rows(step: Step, later: Iterable[Step]) -> int:
-    """Return the rows of the blocks that may have the additions of `step` after `later`."""
-    row_counts = dict(step.added)
-    for item in later:
-        if not row_counts.keys().isdisjoint(item.removed):
-            row_counts = {key: x for key, x in row_counts.items() if key not in item.removed}
-            row_counts |= {key: x for key, x in item.added.items() if key not in item.restored_ids}
-    return sum(row_counts.values())
-
-
 def _list_replacing_deliveries(trace: ChangeTrace, others: Iterable[ChangeTrace]) -> frozenset[str]:
     """Return the deliveries whose blocks have replaced those of `trace`, directly or not."""
     ids = trace.suspect_ids - trace.added_ids
     return frozenset(x.change.delivery for x in others if not x.added_ids.isdisjoint(ids))
 
 
-def _list_added_ids(delivery: DeliveryRecord) -> list[str]:
-    return delivery.added_ids.hex(" ", _BLOCK_ID_BYTES).split()
-
-
-def _select_additions(
-    dataset: DatasetRecord, delivery: str, snapshot: str, step: Step
-) -> frozenset[str]:
-    """Return the additions of `step`, which made `snapshot`, that are those of `delivery`."""
-    backlog = {
-        record.name: _list_added_ids(record)
+def _divide_commit(dataset: DatasetRecord, snapshot: str, step: Step) -> dict[str, Step]:
+    """Return the step of each delivery that made `snapshot`, in order. The last has the key ""."""
+    superseded = [
+        record
         for record in dataset.deliveries.values()
         if record.is_superseded
         and record.snapshot == snapshot
         and _has_made_snapshot(dataset, record)
-    }
-    if delivery in backlog:
-        return frozenset(step.added.keys() & backlog[delivery])
-    return frozenset(step.added).difference(*backlog.values())
+    ]
+    names = [*(record.name for record in superseded), ""]
+    return dict(zip(names, divide_step(step, superseded), strict=True))
 
 
-def _has_any_path(snapshot: Snapshot, block_ids: Iterable[str], paths: Set[str]) -> bool:
-    return any(block and block.path in paths for block in map(snapshot.get_block, block_ids))
+def _has_any_path(blocks: Iterable[Block | None], paths: Set[str]) -> bool:
+    return any(block and block.path in paths for block in blocks)
 
 
 def _match_blocks(snapshot: Snapshot, block_ids: Iterable[str], globs: Sequence[str]) -> Set[str]:

@@ -18,10 +18,9 @@ from fewround.coordinator.models.lineage import list_new_deliveries
 from fewround.coordinator.models.registry import ModelRegistry
 from fewround.coordinator.result_memory import reserve_decoding
 from fewround.coordinator.runs.active_run import ActiveRun, VerifiedFit, log_internal_error
-from fewround.coordinator.runs.diluted_deliveries import DilutedDeliveries
 from fewround.protocol.api import FINAL_STATES, FitSubmission, JobStatus, RefitSubmission
 from fewround.protocol.datasets import Snapshot
-from fewround.protocol.models import ModelResult, RunRequest, RunTarget
+from fewround.protocol.models import ModelResult, RunRequest
 from fewround.protocol.results import FitResult
 from fewround.results.verification import verify_result
 from fewround.store.interface import LeadershipLostError, StoreUnavailableError
@@ -43,7 +42,6 @@ class ModelJobs:
         self._repository = repository
         self._jobs = jobs
         self._models = models
-        self._diluted = DilutedDeliveries(repository, jobs, models)
         self._active_runs = active_runs
         self._check_serving = check_serving
         self._quota_lock = asyncio.Lock()  # only its holder waits for a share of the quota
@@ -103,16 +101,13 @@ class ModelJobs:
         else:
             run.limited_models.discard(name)
             run.may_save.set()
-        await self._diluted.judge_deliveries(run, plan, partial(self._fit_target, run, plan))
-        if isinstance(fit := await self._fit_target(run, plan, target), VerifiedFit):
+        if isinstance(fit := await self._fit_target(run, plan), VerifiedFit):
             await self._wait_before_verdict(run, plan)
         return fit
 
-    async def _fit_target(
-        self, run: ActiveRun, plan: FitPlan, target: RunTarget
-    ) -> ModelResult | VerifiedFit:
-        repository = self._repository
-        job = await run.retry_while_full(partial(self._submit_within_quota, run, plan, target))
+    async def _fit_target(self, run: ActiveRun, plan: FitPlan) -> ModelResult | VerifiedFit:
+        repository, target = self._repository, run.record.target
+        job = await run.retry_while_full(partial(self._submit_within_quota, run, plan))
         run.job_ids[plan.model.name] = job.job_id
         self._jobs.raise_priority(job.job_id, run.priority)
         while job.status not in FINAL_STATES:
@@ -210,33 +205,30 @@ class ModelJobs:
     def _is_delayed(self, run: ActiveRun, readable: Snapshot | None = None) -> bool:
         return any(self._jobs.is_delayed(job_id, readable) for job_id in run.job_ids.values())
 
-    async def _submit_within_quota(
-        self, run: ActiveRun, plan: FitPlan, target: RunTarget
-    ) -> JobStatus:
+    async def _submit_within_quota(self, run: ActiveRun, plan: FitPlan) -> JobStatus:
         """Return the job of `plan`. While the jobs of runs fill the quota, wait for one of them."""
         if not plan.is_large:  # large ones are decoded one at a time
             with suppress(_QuotaError):
-                return await self._submit_job(run, plan, target)
+                return await self._submit_job(run, plan)
         async with self._quota_lock:
             while True:
                 try:
-                    return await self._submit_job(run, plan, target)
+                    return await self._submit_job(run, plan)
                 except _QuotaError as error:
                     futures = error.futures
                 await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
 
-    async def _submit_job(self, run: ActiveRun, plan: FitPlan, target: RunTarget) -> JobStatus:
+    async def _submit_job(self, run: ActiveRun, plan: FitPlan) -> JobStatus:
         """Return the job of `plan`. An earlier one runs again only after a passing failure."""
         record, name = run.record, plan.model.name
-        early, snapshot = run.early_jobs.get(name), target.snapshot
+        early, snapshot = run.early_jobs.get(name), record.target.snapshot
         is_early = early and (early.plan, early.submission.snapshot) == (plan, snapshot)
         if early and is_early and self._is_only_new_delivery(plan, snapshot):
             submission, early_job_id = early.submission, early.job_id
         else:
             submission = await self.create_submission(plan, record.request, snapshot)
             early_job_id = None
-        variant = run.stale_job_ids.get(name) if target == record.target else "diluted"
-        key = decisions.compute_job_key(plan, target, variant)
+        key = decisions.compute_job_key(plan, record.target, run.stale_job_ids.get(name))
         submission = replace(submission, idempotency_key=key, request_id=record.run_id)
         submitter = Submitter(record.submitter, record.submitter_role)
         self._submissions.add(has_ended := asyncio.get_running_loop().create_future())

@@ -116,8 +116,10 @@ class Distributor:
         The caller holds the dataset's commit lock.
         """
         dataset = self.get_dataset()
-        expired_ids = set(filter(dataset.is_expired, dataset.snapshots))
-        self._snapshots = {key: x for key, x in self._snapshots.items() if key not in expired_ids}
+        kept_ids = {snapshot.id for snapshot in self._list_open_snapshots()}  # see `ReplacedBlocks`
+        kept_ids.update(dataset.snapshots)
+        kept_ids -= {key for key in dataset.snapshots if dataset.is_expired(key)}
+        self._snapshots = {key: x for key, x in self._snapshots.items() if key in kept_ids}
         self._listed = None
         self._record_change()
 

@@ -138,7 +138,7 @@ class SharedCommit:
             blocks = self._pin_blocks(blocks, self.loaded)
         changes = DiskChanges(changes.replicas, blocks, changes.committed_ids, changes)
         paths = PathIndex(blocks, candidate.paths)
-        return Candidate(changes, paths, candidate.obstacles, candidate.added_ids)
+        return Candidate(changes, paths, candidate.obstacles, candidate.superseded)
 
     def update_location(
         self, changes: DiskChanges, parent: PackedBlocks[HeldBlock]

@@ -33,13 +33,15 @@ from fewround.programs.pilot.start import (
     map_labels,
     match_label_types,
 )
+from fewround.programs.refit.delivery_groups import DeliveryGroup
 from fewround.programs.refit.delivery_parts import KnownParts, plan_parts, score_parts
-from fewround.programs.refit.delivery_rates import DeliveryGroup, add_delivery_rates
+from fewround.programs.refit.delivery_rates import add_delivery_rates
 from fewround.programs.refit.delivery_ratio import (
     append_delivery,
     list_deviating_files,
     score_delivery,
 )
+from fewround.programs.refit.diluted_deliveries import limit_diluted_means, score_diluted_deliveries
 from fewround.programs.refit.mean_bounds import limit_column_means
 from fewround.programs.refit.response_units import find_response_multiplier
 from fewround.programs.wide.start import convert_any_coefficients, convert_any_start
@@ -138,9 +140,10 @@ def describe_changes(
             experience = yield from score_parts(
                 previous, earlier, fit, new_blocks, totals, known_parts
             )
-            experience.deliveries = yield from _score_deliveries(
-                previous, earlier, fit, new_blocks, deliveries
-            )
+            arguments = previous, earlier, fit, new_blocks, deliveries
+            figures = yield from _score_deliveries(*arguments)
+            figures |= yield from score_diluted_deliveries(*arguments)
+            experience.deliveries = figures or None
         elif new_blocks is not None:
             recent = previous.recent_deliveries
             experience = yield from score_delivery(earlier, fit, new_blocks, recent, totals)
@@ -170,7 +173,8 @@ def describe_changes(
             )
         rms.terms = _list_term_changes(names, sums, scale, rms_change)
     if fit.model.mean_bounds:
-        limits.append((yield from limit_column_means(current.design, new_blocks)))
+        means = yield from limit_column_means(current.design, new_blocks)
+        limits.append((yield from limit_diluted_means(means, current.design, deliveries)))
     changes = RefitChanges(
         shifts=_list_shifts(previous, fit, saved_design, current.design, start)
         if has_same_link
@@ -183,7 +187,7 @@ def describe_changes(
         limits=limits,
         recent_deliveries=append_delivery(previous.recent_deliveries, experience),
     )
-    return (yield from add_delivery_rates(changes, previous, earlier, fit, new_blocks, deliveries))
+    return (yield from add_delivery_rates(changes, previous, fit, new_blocks, deliveries))
 
 
 def _score_deliveries(
@@ -192,7 +196,7 @@ def _score_deliveries(
     fit: FitResult,
     new_blocks: Sequence[Block],
     deliveries: Mapping[str, DeliveryGroup],
-) -> Steps[dict[str, NewBlocks] | None]:
+) -> Steps[dict[str, NewBlocks]]:
     """Return the figures of each delivery's `new_blocks`, unless one delivery has them all."""
     by_id = {block.id: block for block in new_blocks} if deliveries else {}
     figures = {}
@@ -200,7 +204,7 @@ def _score_deliveries(
         blocks = [by_id[key] for key in group.block_ids if key in by_id]
         if blocks and len(blocks) < len(new_blocks):
             figures[name] = yield from score_parts(previous, earlier, fit, blocks, None)
-    return figures or None
+    return figures
 
 
 def _load_models(

@@ -23,7 +23,7 @@ from fewround.passes.segment_hints import list_expressions
 from fewround.programs.refit.delivery_ratio import (
     are_ratios_plausible,
     bound_ratios,
-    compute_usual_ratio,
+    list_usual_ratios,
     score_delivery,
     widen_ratios,
 )
@@ -185,7 +185,7 @@ def _compute_part_ratio(
     earlier: FittedModel, fit: FitResult, runs: FloatArray, recent: Sequence[DeliveryStatistics]
 ) -> float:
     """Return the largest factor between a row of `runs` and every usual ratio."""
-    usual = [1.0, *(compute_usual_ratio(recent, night.row_count) for night in recent)]
+    usual = list_usual_ratios(recent)
     ratios = runs[:, 0] / runs[:, 1]
     limits = _DEVIATION_COUNT**2 * fit.dispersion * runs[:, 2] / runs[:, 1] / runs[:, 1]
     # A run whose interval reaches a usual ratio has no factor above 1.

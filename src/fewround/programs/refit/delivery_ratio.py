@@ -98,6 +98,11 @@ def compute_usual_ratio(
     return median if ratio is None else min(max(ratio, lower), upper)
 
 
+def list_usual_ratios(recent: Sequence[DeliveryStatistics]) -> list[float]:
+    """Return those of nights of any size. A part of a delivery may resemble any of them."""
+    return [1.0, *(compute_usual_ratio(recent, night.row_count) for night in recent)]
+
+
 def append_delivery(
     recent: Sequence[DeliveryStatistics], blocks: NewBlocks | None
 ) -> list[DeliveryStatistics]:

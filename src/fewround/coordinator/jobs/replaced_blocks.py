@@ -1,0 +1,70 @@
+"""The exchanges of a run's job over blocks that a later delivery has replaced or removed.
+
+They are no rows of the job's snapshot, so each exchange is a job of its own in the core, and the
+manifest does not list it.
+"""
+
+import asyncio
+import secrets
+from collections.abc import Awaitable, Callable, Set
+
+from msgspec.structs import replace
+
+from fewround.coordinator.core.events import ExchangeRequested, JobOpened, ResumeProgram
+from fewround.coordinator.driver import Driver
+from fewround.errors import RefusalError
+from fewround.protocol.datasets import Snapshot
+from fewround.protocol.exchange import Exchange
+
+
+async def has_replaced_blocks(exchange: Exchange, snapshot: Snapshot) -> bool:
+    if not (exchange.is_optional and exchange.block_ids):
+        return False
+    return not await asyncio.to_thread(all, map(snapshot.has_block, exchange.block_ids))
+
+
+class ReplacedBlocks:
+    def __init__(
+        self, driver: Driver, members: Set[str], extend_snapshot: Callable[[], Awaitable[Snapshot]]
+    ) -> None:
+        """`extend_snapshot` returns the job's snapshot with the replaced blocks to read."""
+        self.job_id: str | None = None  # in the core, during an exchange
+        self._driver, self._members, self._extend_snapshot = driver, members, extend_snapshot
+        self._snapshot: Snapshot | None = None
+
+    async def run_exchange(
+        self, job: JobOpened, request: ExchangeRequested
+    ) -> ResumeProgram | None:
+        """Return None if a block is gone. While a worker may still have it, `job` is delayed."""
+        snapshot = self._snapshot = self._snapshot or await self._extend_snapshot()
+        if self._lacks_block(snapshot, request.block_ids or frozenset()):
+            return None
+        self.job_id = job_id = secrets.token_hex(8)
+        job = replace(job, job_id=job_id, snapshot=snapshot, committed_at=0.0, expected_share=0.0)
+        self._driver.open_job(job)
+        run = self._driver.core.jobs[job_id]
+        try:
+            await self._driver.wait_for_start(job_id)
+            return await self._driver.run_exchange(replace(request, job_id=job_id))
+        except RefusalError as error:
+            if run.has_lost_blocks or error.reason.code == "unreadable_block":
+                return None
+            message = (
+                "A delivery that this model has missed was replaced by a later one, and the limits "
+                "need its retained files. No worker that answers has them. Restart or retire the "
+                "absent workers, and repeat the run."
+            )
+            raise RefusalError(error.reason.code, message, error.reason.terms) from None
+        finally:
+            self._driver.close_job(job_id)
+            self.job_id = None
+
+    def _lacks_block(self, snapshot: Snapshot, block_ids: Set[str]) -> bool:
+        """Workers load a shared dataset's blocks only for a job, so only that job can tell."""
+        if not all(map(snapshot.has_block, block_ids)):
+            return True
+        locations = self._driver.core.get_locations(snapshot.dataset)
+        inventories = locations.inventories
+        if not inventories.keys() >= self._members or any(x.is_share for x in inventories.values()):
+            return False
+        return not all(locations.list_holders(list(block_ids)))

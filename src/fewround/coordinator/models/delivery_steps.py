@@ -1,0 +1,127 @@
+"""The change of each delivery since a published snapshot, from those of the commits. No I/O."""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
+
+import numpy as np
+
+from fewround.block_ids import ID_TYPE, unpack_ids
+from fewround.coordinator.models.causes import select_largest_blocks
+from fewround.coordinator.models.holds import Step
+from fewround.programs.refit.delivery_groups import DeliveryGroup, Dilution
+from fewround.protocol.datasets import Block
+from fewround.protocol.deliveries import ROW_COUNT_TYPE, UNKNOWN_ROW_COUNT, DeliveryRecord
+from fewround.protocol.limits import LARGEST_SUFFIX
+
+_MAXIMUM_DILUTION = 2  # up to this factor, the figures of the replacing files judge a delivery
+
+
+def divide_step(step: Step, superseded: Sequence[DeliveryRecord]) -> list[Step]:
+    """Return the step of each delivery of the commit that made `step`: `superseded`, and the last.
+
+    Before release 0.7.0, a record did not list its removals, so it may have made all of them.
+    """
+    if not superseded:
+        return [step]
+    steps, added, removed = list[Step](), dict(step.added), dict(step.removed)
+    transient: dict[str, int] = {}  # the present blocks that a later delivery removes
+    returning: set[str] = set()  # the absent blocks that a later delivery adds again
+    for record in superseded:
+        own_removed = dict(step.removed) if record.removed_ids is None else {}
+        for key in list_ids(record.removed_ids or b""):
+            if key in transient or key in removed:
+                own_removed[key] = (transient if key in transient else removed).pop(key)
+            else:
+                returning.add(key)
+        row_counts = np.frombuffer(record.added_row_counts, ROW_COUNT_TYPE).tolist()
+        ids, own_added = list_ids(record.added_ids), {}
+        for key, row_count in zip(ids, row_counts or [UNKNOWN_ROW_COUNT] * len(ids), strict=True):
+            if key in step.added:
+                own_added[key] = step.added[key]
+                added.pop(key, None)
+            elif row_count and key not in returning:
+                own_added[key] = transient[key] = row_count
+        steps.append(step._replace(added=own_added, removed=own_removed))
+    return [*steps, step._replace(added=added, removed=removed | transient)]
+
+
+def list_ids(packed: bytes) -> list[str]:
+    return unpack_ids(np.frombuffer(packed, ID_TYPE))
+
+
+def find_successors(step: Step, later: Iterable[Step]) -> dict[str, int]:
+    """Return the row count of each block that may have the additions of `step` after `later`."""
+    row_counts = dict(step.added)
+    for item in later:
+        if not row_counts.keys().isdisjoint(item.removed):
+            row_counts = {key: x for key, x in row_counts.items() if key not in item.removed}
+            row_counts |= {key: x for key, x in item.added.items() if key not in item.restored_ids}
+    return row_counts
+
+
+def group_deliveries(
+    steps: Mapping[str, Step], row_count: int, held_names: Collection[str]
+) -> dict[str, DeliveryGroup]:
+    """Return the group of each of `steps`, which lead to a snapshot of `row_count` rows.
+
+    A delivery that replaces blocks of an earlier one may have compacted them beside its new rows,
+    so its largest blocks are a group too.
+    """
+    groups, chains = dict[str, DeliveryGroup](), list[str]()  # the last delivery of each chain
+    earlier_ids: set[str] = set()
+    for (name, step), removed in zip(steps.items(), _list_removals(steps.values()), strict=True):
+        removed_ids, share, chain_ids = set(removed), sum(removed.values()) / row_count, set[str]()
+        for other in chains.copy():
+            group = groups[other]
+            if not (block_ids := {*group.block_ids, *group.chain_ids}).isdisjoint(step.removed):
+                removed_ids |= group.removed_ids
+                share, chain_ids = share + group.removed_share, chain_ids | block_ids
+                groups[other] = DeliveryGroup(group.block_ids, is_continued=True)
+                chains.remove(other)
+        groups[name] = DeliveryGroup(step.added.keys(), removed_ids, share, chain_ids)
+        chains += [name] if removed_ids else []
+        count = sum(max(step.removed[key], 0) for key in earlier_ids & step.removed.keys())
+        if count and count < sum(step.added.values()):
+            groups[name + LARGEST_SUFFIX] = DeliveryGroup(select_largest_blocks(step.added, count))
+        earlier_ids.update(step.added)
+    return {name: item._replace(is_held=name in held_names) for name, item in groups.items()}
+
+
+def find_dilutions(
+    steps: Mapping[str, Step], previous_row_count: int, row_count: int
+) -> dict[str, Dilution]:
+    """Return each delivery whose blocks are now part of far more rows. The blocks have no paths.
+
+    A correction or a restated month has about as many rows. If no worker has had a delivery's
+    files, it counts as an equal share of the deliveries that have the same successors.
+    """
+    ordered, dilutions = list(steps.values()), {}
+    successors = [find_successors(step, ordered[index + 1 :]) for index, step in enumerate(ordered)]
+    for (name, step), row_counts in zip(steps.items(), successors, strict=True):
+        if not (merged_count := sum(row_counts.values())):
+            continue
+        blocks = [Block(key, "", count) for key, count in step.added.items()]
+        share = sum(step.added.values()) / merged_count
+        if UNKNOWN_ROW_COUNT in step.added.values():
+            blocks, share = [], 1 / _count_overlaps(row_counts.keys(), successors)
+        if share * _MAXIMUM_DILUTION < 1:
+            own_count = previous_row_count + share * merged_count
+            growth = min(previous_row_count + merged_count, row_count) / own_count
+            dilutions[name] = Dilution(blocks, row_counts.keys(), share, max(growth, 1.0))
+    return dilutions
+
+
+def _count_overlaps(block_ids: Set[str], others: Iterable[Iterable[str]]) -> int:
+    return sum(not block_ids.isdisjoint(other) for other in others)
+
+
+def _list_removals(steps: Collection[Step]) -> list[dict[str, int]]:
+    """Return, for each step, the blocks that precede all `steps` and that it removed for good."""
+    indices: dict[str, int] = {}  # of the step of each such block
+    new_ids, ordered = set[str](), list(steps)
+    for index, step in enumerate(ordered):
+        indices |= dict.fromkeys(step.removed.keys() - new_ids, index)
+        new_ids.update(key for key in step.added if indices.pop(key, None) is None)
+    removals: list[dict[str, int]] = [{} for _ in ordered]
+    for key, index in indices.items():
+        removals[index][key] = ordered[index].removed[key]
+    return removals
