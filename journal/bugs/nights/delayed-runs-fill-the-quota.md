@@ -4,5 +4,6 @@
 - **Showed:** While one holder was down, 21 backfills of 50 models had 1,000 delayed jobs. For 30 minutes, fits of other datasets got `too_many_jobs`, and their nights waited.
 - **Cause:** The runs of a delayed dataset submit together, so that their timeouts do not add up, and nothing limited their share.
 - **Fix:** A dataset's runs have at most as many jobs and bytes as stay free. A fixed half would let two datasets fill the quota, and one absent worker usually delays several. Each dataset waits in its own queue.
+  The tester's script waits for 1,000 jobs, which no longer occur, so a copy that waits for 500 was run.
 - **Cost:** Beyond 500 jobs of one dataset, an outage's timeouts add up.
 - **Test:** `test_waiting_run_leaves_half_of_the_quota_to_other_jobs` in `tests/coordinator/runs/test_model_jobs.py`.

@@ -78,10 +78,8 @@ class CoverageCounter:
 
     def add_arguments(self, node: Expression, selection: Selection) -> NDArray[np.bool_]:
         """Like `add_batch`, for the rows with which another model calls this one in `node`."""
-        encoder, columns = self._encoder, {}
-        for name, argument in zip(list_columns(node), node.arguments, strict=True):
-            if column := selection.evaluate_input(Input(name, argument), allows_nulls=True):
-                columns[name] = column
+        encoder, operands = self._encoder, map(selection.evaluate_operand, node.arguments)
+        columns = dict(zip(list_columns(node), operands, strict=True))
         batch = Batch("component", 0, selection.row_count, columns, list(columns))
         parts = slice_batch(batch, encoder.row_limit)
         return np.concatenate([self.add_batch(x, encoder.encode_valid_batch(x)) for x in parts])

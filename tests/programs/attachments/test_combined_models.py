@@ -144,6 +144,35 @@ def test_value_is_that_of_predict(formula, options):
     )
 
 
+def create_timed_policies():
+    hours = pd.to_timedelta(np.arange(len(POLICIES)) % 2000, "h")
+    starts = pd.Timestamp("2030-01-01", tz="Europe/Berlin") + hours
+    return POLICIES.assign(start=starts, tonnes=POLICIES.id % 300 / 100)
+
+
+def test_component_reads_a_time_in_its_zone():
+    rows = create_timed_policies()
+    inner = fewround.fit(rows, "claims ~ C(month(start))")
+    outer = fewround.fit(rows, "claims ~ offset(log(predict(m)))", models={"m": inner})
+    np.testing.assert_allclose(outer.predict(rows), inner.predict(rows), rtol=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("term", "inner_type", "outer_type"),
+    [
+        ("C(tonnes)", {"tonnes": "number,scale=0"}, {"tonnes": "number,scale=1"}),
+        ("C(month(start))", {"start": "timestamp"}, {"start": "timestamp:Asia/Tokyo"}),
+    ],
+)
+def test_column_of_a_component_is_not_converted_twice(term, inner_type, outer_type):
+    rows, formula = create_timed_policies(), "claims ~ offset(log(predict(m)))"
+    models = {"m": fewround.fit(rows, f"claims ~ {term}", column_types=inner_type)}
+    with pytest.raises(RefusalError, match="converted twice"):
+        fewround.fit(rows, formula, models=models, column_types=outer_type)
+    outer = fewround.fit(rows, formula, models=models, column_types=inner_type)
+    np.testing.assert_allclose(outer.predict(rows), models["m"].predict(rows), rtol=1e-3)
+
+
 def test_wide_fit_with_a_graph_is_a_component_and_a_frequency():
     rows = create_territory(30_000, 46, 10, rate=1.0)
     formula = "claims ~ C(postcode, credibility=50) + mrf(postcode, graph=grid, strength=50)"

@@ -1,6 +1,7 @@
 """The job of one model in a run: its turn among the dataset's runs, its submission and its fit."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -44,7 +45,9 @@ class ModelJobs:
         self._models = models
         self._active_runs = active_runs
         self._check_serving = check_serving
-        self._quota_lock = asyncio.Lock()  # only its holder waits for a share of the quota
+        # By dataset. Only the holder of one waits for a share of the quota.
+        self._quota_locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
+        self._decoding_lock = asyncio.Lock()
         self._submissions: set[asyncio.Future[None]] = set()  # these may have a share already
 
     async def fit_model(self, run: ActiveRun, name: str) -> None:
@@ -210,10 +213,11 @@ class ModelJobs:
         if not plan.is_large:  # large ones are decoded one at a time
             with suppress(_QuotaError):
                 return await self._submit_job(run, plan)
-        async with self._quota_lock:
+        async with self._quota_locks[plan.model.dataset]:
             while True:
                 try:
-                    return await self._submit_job(run, plan)
+                    async with self._decoding_lock:
+                        return await self._submit_job(run, plan)
                 except _QuotaError as error:
                     futures = error.futures
                 await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)

@@ -4,19 +4,21 @@ The arguments of a bound `predict` are the columns that it reads. Its constants 
 name, whether its exposure is 1, its digest, and the digests of the attachments that it needs.
 """
 
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression
+from fewround.expressions.nodes import Expression, iterate_nodes, list_columns
 from fewround.lru import LruCache
-from fewround.model.design.design import Design
+from fewround.model.design.design import Design, Roles
 from fewround.model.design.saved import load_model
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.attachments import list_digests, unpack_attachment
 from fewround.protocol.saved_fits import SavedCoefficient
+from fewround.protocol.schema import ColumnType, format_type
 from fewround.protocol.specification import Graph, ModelSpecification
 
 
@@ -71,3 +73,25 @@ def load_component(node: Expression) -> tuple[Design, FloatArray]:
     if node.constants[1]:
         design = replace(design, roles=replace(design.roles, exposure=None))
     return design, coefficients
+
+
+def check_component_types(expressions: Iterable[Expression], roles: Roles) -> None:
+    """Refuse a component that would get other values through the types of `roles` than alone."""
+    outer_types = dict(roles.column_types)
+    for node in (x for x in iterate_nodes(expressions) if x.operator == "predict"):
+        for name, inner in load_component(node)[0].roles.column_types:
+            if name in list_columns(node) and _converts_twice(inner, outer_types.get(name, inner)):
+                message = (
+                    f"The model {node.constants[0]} reads column {name!r} as {format_type(inner)},"
+                    f" and the model that names it as {format_type(outer_types[name])}, so its"
+                    " values would be converted twice. Fit both with one type."
+                )
+                raise RefusalError("invalid_model", message, [name])
+
+
+def _converts_twice(inner: ColumnType, outer: ColumnType) -> bool:
+    """1.46 becomes 1.5 and then 2. A time becomes local, and then loses its zone."""
+    if inner.declared_scale is not None and outer.declared_scale is not None:
+        return outer.declared_scale > inner.declared_scale
+    is_zoneless = inner.kind == "timestamp" and inner.is_declared and not inner.time_zone
+    return is_zoneless and outer.is_declared and outer.has_local_zone

@@ -291,6 +291,10 @@ class Selection:
         problem = f"{item.name} is infinite{example} or exceeds {MAXIMUM_MAGNITUDE:g} in magnitude."
         self._report_rows(item, problem, row_count)
 
+    def evaluate_operand(self, expression: Expression) -> Column:
+        """Return a valid `expression` as an operator gets it, so that a time keeps its zone."""
+        return evaluate_expression(expression, self._columns, self.row_count)
+
     def evaluate_input(self, item: Input, allows_nulls: bool = False) -> Column | None:
         """Return a column of any kind, in which NaN is a null."""
         column = self._evaluate_input(item)

@@ -14,6 +14,7 @@ from fewround.expressions.period_formats import find_automatic_formats
 from fewround.model.design.column_types import adapt_type, add_column_types, find_declared_scale
 from fewround.model.design.decimal_columns import find_decimal_columns
 from fewround.model.design.design import Design, Factor, Roles
+from fewround.model.design.predictions import check_component_types
 from fewround.model.design.selection import ColumnPlan
 from fewround.model.design.stored_types import ConversionError, refuse_stored_type
 from fewround.model.design.type_conflicts import find_hashed_columns
@@ -35,7 +36,10 @@ def bind_plan_types(
     names = set[str]().union(*map(find_decimal_columns, (*plan.expressions, *conditions)))
     names.update(*(find_decimal_columns(item, is_label=True) for item in factors))
     names -= find_hashed_columns((*plan.expressions, *conditions))  # a holdout keeps its rows
-    return bind_column_types(plan.roles, plan.names, plan.find_ordered_names(), names)
+    ordered_names = plan.find_ordered_names()
+    roles, schema = yield from bind_column_types(plan.roles, plan.names, ordered_names, names)
+    check_component_types((*plan.expressions, *conditions), roles)
+    return roles, schema
 
 
 def bind_column_types(

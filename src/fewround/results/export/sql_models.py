@@ -15,7 +15,7 @@ from fewround.expressions.operands import EvaluationError
 from fewround.expressions.splines import create_spline_expression, get_pieces
 from fewround.model.design.column_types import adapt_column_types
 from fewround.model.design.design import Design, Factor, Input, add_single_level_terms
-from fewround.model.design.predictions import load_component
+from fewround.model.design.predictions import check_component_types, load_component
 from fewround.model.design.selection import MAXIMUM_MAGNITUDE
 from fewround.model.design.text_labels import is_time_label
 from fewround.model.families.binomial_links import MILLS_SCALE, fit_mills_ratio
@@ -96,6 +96,7 @@ class ModelTranslator:
 
     def _translate_prediction(self, node: Expression) -> str:
         """The other fit gets its columns as this design has converted them."""
+        check_component_types([node], self._design.roles)
         design, coefficients = load_component(node)
         roles = adapt_column_types(design.roles, dict(self._design.roles.column_types))
         return translate_model(self.query, replace(design, roles=roles), coefficients)
