@@ -22,7 +22,7 @@ import pyarrow.parquet as pq
 from jobs.workers import start_workers
 from support import DATASET, create_parser, prepare_machine
 
-from fewround import Client
+from fewround import Client, RefusalError
 
 MONTH_COUNT, LATE_MONTH_COUNT, POLICY_COUNT = 36, 12, 100_000  # policies in each file
 HOURS_PER_MONTH, LAPSE_RATE, NOTE_LENGTH = 730, 0.03, 600
@@ -139,9 +139,13 @@ def run_clients(config, client_count, row_count):
         fit_count = 0
         while not is_stopped.is_set():
             formula = f"claims ~ {TERMS} + I(age > {generator.uniform(25, 75)})"
-            fit = client.fit(DATASET, formula, exposure="exposure", delay_timeout=3600)
-            assert fit.document["row_count"] == row_count, fit.document["row_count"]
-            fit_count += 1
+            try:
+                fit = client.fit(DATASET, formula, exposure="exposure", delay_timeout=10)
+            except RefusalError as error:  # the night has overwritten files of its snapshot
+                assert error.reason.code == "unreachable_blocks", error
+            else:
+                assert fit.document["row_count"] == row_count, fit.document["row_count"]
+                fit_count += 1
         return fit_count
 
     with ThreadPoolExecutor(client_count) as executor:
