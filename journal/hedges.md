@@ -31,7 +31,7 @@ more than their caches and disks allow. A job's first plan now waits while over 
 The wait does not cover a worker that is minutes late, and the damage had outlasted the absence: the replicas reported those rows as their own, so the returning owners did not get them back.
 For ten minutes after a member was last heard, its rows are therefore marked as *borrowed* in their replicas' tasks, and nothing is rebalanced. If the leader has never seen a member's files,
 every row without a known owner counts as borrowed. Files below 100,000 rows are exempt, since a task names each borrowed one. The cost is that a replica without a segment decodes such rows
-for four jobs before it packs them.
+for four jobs before it packs them. [Both limits were later removed](bugs/absences/lending-ended-too-soon.md).
 
 ## The simulation
 
