@@ -151,6 +151,16 @@ async def test_cache_shrinks_while_other_processes_have_its_memory(create_worker
     assert count_resident_bytes(worker) == segment_bytes
 
 
+@run_in_event_loop
+async def test_table_is_charged_beside_the_measured_memory(create_worker):
+    worker = create_worker(2**20, lambda: 2**24)
+    await worker.run_job(worker.write_months([0], [0]))
+    capacity_bytes = worker.reader.cache.capacity_bytes
+    with worker.engine._segments.reserve_tables(2**22):
+        assert worker.reader.cache.capacity_bytes == capacity_bytes - 2**22
+    assert worker.reader.cache.capacity_bytes == capacity_bytes
+
+
 def test_private_bytes_include_an_array_once_it_is_written():
     gc.collect()
     initial_bytes = measure_private_bytes()

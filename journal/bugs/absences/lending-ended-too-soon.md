@@ -7,7 +7,7 @@
   One dead worker with 16 peers therefore stops being a special case, as before. The rows of many, or of a worker with a single peer, stay lent until it returns or is retired.
   Shared storage keeps the ten minutes: its files have moved for good by then, and its workers cannot be retired.
 - **Rejected:** Lending without any end. One dead worker would stop all rebalancing, and under a leader that has never seen its files, each night's files of its peers would count as borrowed.
-- **Cost:** Those two effects do apply while a long absence is too large to be taken, until `worker retire`. The protocol changes: `PackedRanges` has the marks, and `PlannedRows` no list of ids.
+- **Cost:** Those two effects do apply while a long absence is too large to be taken, until `dataset retire`. The protocol changes: `PackedRanges` has the marks, and `PlannedRows` no list of ids.
   The leader decodes the ids of small borrowed files once for each plan. None of this was timed.
 - **Test:** `tests/coordinator/core/test_stragglers.py::test_rows_of_half_of_the_workers_are_lent_and_return`, and in `test_lending.py`, `test_small_files_are_lent_for_one_bit_each`
   and `test_long_absence_gives_a_replica_only_rows_for_which_it_has_room`.

@@ -207,11 +207,13 @@ class SegmentCache(MemoryAccount):
     @contextmanager
     def reserve_tables(self, byte_count: int) -> Iterator[None]:
         self._table_reservations.append(byte_count)
+        self._working_bytes += byte_count  # the pass fills it before the next measurement
         with self.reserve_memory(byte_count):
             try:
                 yield
             finally:
                 self._table_reservations.remove(byte_count)
+                self._working_bytes -= byte_count
 
     def charge_part_cache(self) -> None:
         if self.part_cache.count_bytes() > UNCHARGED_CACHE_BYTES:
