@@ -139,6 +139,7 @@ Expected failures that now pass:
 
 ## Memory
 
+- `test_bitmaps_of_superseded_vectors_do_not_accumulate` and `test_four_columns_of_the_largest_table_are_unpacked_once` lost their xfail marks. The latter also has sparse keys now, and compares the coefficients.
 - `worker/test_segment_lifecycle.py`, `test_segments_precede_columns_and_may_exceed_the_cache`, and `start_worker` of `worker/test_segment_memory.py`: the cache is now also charged for a segment's
   Python strings. The expected size is that of the files plus `count_text_bytes`, and `count_resident_bytes` counts the strings too. The comparisons are still exact.
 - `memory/test_leader_memory.py`: its seven expected failures pass. Four assumed another fix, and were rewritten.
@@ -162,6 +163,8 @@ Expected failures that now pass:
 
 ## Absent workers
 
+- `coordinator/core/test_stragglers.py`: `test_rows_of_half_of_the_workers_are_lent_and_return` expected the replicas to own all rows after 700 s. It now expects what it did after 60 s, since lending no longer ends if that would overload them.
+- `PlannedRows` and packed tasks have their marks in `PackedRanges`. `test_lending.py`, `worker/test_session.py` and the simulation read them from there. No expectation changed.
 - Simulated workers now unpack their tasks' ranges with the product's code. A simulated disk can list a path twice, which a real one cannot, so they unpack against its distinct entries.
 - `simulation/test_schedules.py`: the case "store fencing" removed a guard from the test's own store. A test that runs the schedules on `SqliteStore`, with and without its fence, replaces it.
   The checks that a scan was whole and that a refusal had a cause now apply to every schedule, for the workers that no fault has hit. Before, they applied only without any fault.
