@@ -9,6 +9,7 @@ import asyncio
 import functools
 import gc
 import multiprocessing
+import sys
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -417,5 +418,6 @@ def run_workers(urls, token, ca_file, indices, *state_arguments):
             )
 
     limit_library_threads()
+    sys.setswitchinterval(0.0005)  # one computation must not delay the sockets of all workers
     gc.disable()  # a collection would pause hundreds of workers at once
     uvloop.run(serve())

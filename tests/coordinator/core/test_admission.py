@@ -288,3 +288,33 @@ def test_raised_priority_applies_to_a_queued_job_and_to_sent_tasks(is_started):
     cluster.scenario.handle_event(events.PriorityRaised(job_id, 100))
     cluster.run_task()
     assert "backfill" in cluster.run_jobs(2)
+
+
+@pytest.mark.parametrize("is_commit", [False, True])
+def test_few_jobs_run_beside_one_of_a_higher_priority(is_commit, monkeypatch):
+    scenario = Scenario(only="abcd")
+    scenario.open_job("urgent", priority=1, is_commit=is_commit)
+    for index in range(200):
+        scenario.open_job(str(index))
+    runs = scenario.core.jobs.values()
+    expected = admission.MAXIMUM_LOWER_PRIORITY_JOB_COUNT + 1
+    assert sum(x.is_started for x in runs) == (MAXIMUM_RUNNING_JOB_COUNT if is_commit else expected)
+    monkeypatch.setattr(admission, "_get_order", get_order := Mock(wraps=admission._get_order))
+    scenario.handle_event(events.TimeElapsed(0.01))
+    assert get_order.call_count < 100
+    scenario.handle_event(events.JobPaused("urgent", is_paused=True))
+    assert sum(run.is_started for run in runs) == MAXIMUM_RUNNING_JOB_COUNT + 1
+
+
+def test_started_jobs_make_way_for_one_of_a_higher_priority():
+    scenario = Scenario(only="abcd")
+    for index in range(MAXIMUM_RUNNING_JOB_COUNT):
+        scenario.start_exchange(job_id=str(index))
+    scenario.start_exchange(job_id="urgent")
+    scenario.handle_event(events.PriorityRaised("urgent", 1))
+    scenario.outputs.clear()
+    for task in scenario.tasks["only"][:MAXIMUM_RUNNING_JOB_COUNT]:
+        scenario.complete_task("only", task)
+    assert len(scenario.outputs) == admission.MAXIMUM_LOWER_PRIORITY_JOB_COUNT
+    scenario.handle_event(events.JobClosed("urgent"))
+    assert len(scenario.outputs) == MAXIMUM_RUNNING_JOB_COUNT

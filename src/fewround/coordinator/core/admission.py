@@ -7,6 +7,7 @@ involved, and a new leader derives the order again from the saved jobs.
 """
 
 import heapq
+import math
 from bisect import bisect, bisect_left, insort
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -20,6 +21,8 @@ from fewround.errors import Reason
 # Workers run this many jobs ahead of one that is slow or has taken over rows. The limit bounds the
 # memory of their samples and filters.
 MAXIMUM_RUNNING_JOB_COUNT = 8
+# Jobs below the highest running priority only fill its gaps. More would delay its messages.
+MAXIMUM_LOWER_PRIORITY_JOB_COUNT = 2
 # A running job with more than this multiple of a job's work does not count toward its limit.
 _WORK_RATIO = 4
 # A job's own work counts this often in its deadline. With 1, the deadline of the job that is about
@@ -113,14 +116,20 @@ class Admission:
         running_works: list[float] = []  # sorted
         # Jobs that wait for memory keep new ones from starting, but not those that hold it.
         waiting_works: list[float] = []
+        lower_works: list[float] = []  # of the running jobs below `highest_priority`
+        highest_priority = -math.inf  # of the running jobs, except commits
         shared_reasons, waiter_reasons = self._find_shared_delays()
 
-        def count_jobs(work: float, is_new: bool) -> int:
+        def has_slot(entry: _Entry, work: float, is_new: bool) -> bool:
             limit = _WORK_RATIO * work
-            return bisect(running_works, limit) + is_new * bisect(waiting_works, limit)
+            is_lower = entry.run.job.priority < highest_priority
+            if is_lower and bisect(lower_works, limit) >= MAXIMUM_LOWER_PRIORITY_JOB_COUNT:
+                return False
+            job_count = bisect(running_works, limit) + is_new * bisect(waiting_works, limit)
+            return job_count < MAXIMUM_RUNNING_JOB_COUNT
 
-        def may_change_queued_job(_: _Entry) -> bool:
-            return bool(shared_reasons) or count_jobs(least_work, True) < MAXIMUM_RUNNING_JOB_COUNT
+        def may_change_queued_job(entry: _Entry) -> bool:
+            return bool(shared_reasons) or has_slot(entry, least_work, True)
 
         least_work = self._queued_works[0] if self._queue else 0.0
         queued = takewhile(may_change_queued_job, self._queue.copy())
@@ -130,13 +139,17 @@ class Admission:
             reasons = waiter_reasons if run.waits_for_memory else shared_reasons
             may_share = reasons and _may_share_delay(run)
             run.shared_delay_reason = reasons.get(_get_snapshot_key(run)) if may_share else None
-            running_count = count_jobs(entry.work, not (run.is_started or run.job.is_commit))
-            is_admitted = running_count < MAXIMUM_RUNNING_JOB_COUNT and not run.shared_delay_reason
+            is_new = not (run.is_started or run.job.is_commit)
+            is_admitted = has_slot(entry, entry.work, is_new) and not run.shared_delay_reason
             if is_admitted or run.shared_delay_reason:
                 self.dequeue_job(run.job.job_id)
             yield run, is_admitted
             if run.is_started and not (run.delay_reason or run.is_paused):
                 insort(running_works, entry.work)
+                if run.job.priority < highest_priority:
+                    insort(lower_works, entry.work)
+                elif not run.job.is_commit:
+                    highest_priority = run.job.priority
             elif run.waits_for_memory and not run.delay_reason:
                 insort(waiting_works, entry.work)
             elif run.is_queued and not (is_admitted or run.is_admitted or run.job.is_commit):
