@@ -18,7 +18,7 @@ from fewround.coordinator.core.worker_registry import WorkerRegistry
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.jobs import attempts, job_submissions, service
-from fewround.protocol.api import CommitRequest
+from fewround.protocol.api import FINAL_STATES, CommitRequest
 from fewround.protocol.messages import Heartbeat, TaskProgress
 from fewround.store import audit_lines
 from fewround.store.sqlite import SqliteStore
@@ -41,6 +41,11 @@ async def wait_for_open_jobs(leader, count):
     return list(leader.driver.core.jobs)
 
 
+def check_crash_refusal(status):
+    assert (status.status, status.reason.retryable) == ("refused", True)
+    assert "ended 3 times" in status.reason.message
+
+
 async def create_suspects(directory, monkeypatch):
     async with run_new_process(directory, monkeypatch) as leader:
         job_ids = [(await leader.jobs.submit_job(SUBMISSION)).job_id for _ in range(2)]
@@ -50,13 +55,13 @@ async def create_suspects(directory, monkeypatch):
 
 
 @run_in_event_loop
-async def test_only_the_job_that_ran_alone_at_three_ends_fails(tmp_path, monkeypatch):
+async def test_only_the_job_that_ran_alone_at_three_ends_is_refused(tmp_path, monkeypatch):
     first, second = await create_suspects(tmp_path, monkeypatch)
     for _ in range(3):
         async with run_new_process(tmp_path, monkeypatch) as leader:
             assert await wait_for_open_jobs(leader, 1) == [first]
     async with run_new_process(tmp_path, monkeypatch) as leader:
-        assert "ended 3 times" in (await leader.jobs.wait_for_job(first, 60)).error
+        check_crash_refusal(await leader.jobs.wait_for_job(first, 60))
         assert await wait_for_open_jobs(leader, 1) == [second]
         third = (await leader.jobs.submit_job(SUBMISSION)).job_id
         await leader.jobs.cancel_job(second)
@@ -209,7 +214,7 @@ async def test_job_whose_worker_reads_rows_under_each_leader_does_not_fail(tmp_p
         async with asyncio.timeout(60), run_leader(SqliteStore(tmp_path)) as (leader, connection):
             job_id = job_id or (await leader.jobs.submit_job(SUBMISSION)).job_id
             await wait_until(lambda: connection.scans.qsize() or not leader.jobs.active)
-            assert leader.jobs.get_status(job_id).error is None
+            assert leader.jobs.get_status(job_id).status not in FINAL_STATES
             answer_scan(leader, connection, await connection.scans.get(), "a")
             await wait_until(lambda: leader.driver.core.jobs[job_id].exchange)  # noqa: B023
             progress = TaskProgress(job_id, 0, 0, seconds=index, row_count=10 * index)
@@ -218,7 +223,7 @@ async def test_job_whose_worker_reads_rows_under_each_leader_does_not_fail(tmp_p
 
 
 @run_in_event_loop
-async def test_job_whose_task_starts_again_under_each_leader_fails(tmp_path, monkeypatch):
+async def test_job_whose_task_starts_again_under_each_leader_is_refused(tmp_path, monkeypatch):
     """Only its first report as a suspect, under the third leader, counts as progress."""
     async with run_new_process(tmp_path, monkeypatch) as leader:
         job_id = (await leader.jobs.submit_job(SUBMISSION)).job_id
@@ -230,4 +235,4 @@ async def test_job_whose_task_starts_again_under_each_leader_fails(tmp_path, mon
             expected = {job_id: (0, 5.1)} if index else {}
             await wait_until(lambda: leader.repository.attempts.task_progress == expected)  # noqa: B023
     async with run_new_process(tmp_path, monkeypatch) as leader:
-        assert "ended 3 times" in (await leader.jobs.wait_for_job(job_id, 60)).error
+        check_crash_refusal(await leader.jobs.wait_for_job(job_id, 60))

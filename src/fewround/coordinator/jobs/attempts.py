@@ -1,4 +1,4 @@
-"""Fails a job that ends every leader, without failing the jobs beside it.
+"""Refuses a job that ends every leader, and none of the jobs beside it.
 
 A job is a *suspect* once two leaders' processes have ended while it was unfinished. Suspects run
 one at a time, and the store names that one. Only it is charged if the process ends again.
@@ -19,7 +19,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from fewround.coordinator.core.job import JobRun
-from fewround.coordinator.errors import JobFailedError
+from fewround.errors import RefusalError
 from fewround.protocol.api import FINAL_STATES, JobStatus
 from fewround.store.interface import StoreError, StoreFullError
 from fewround.store.records import AttemptRecord
@@ -104,16 +104,17 @@ class JobAttempts:
                 self._reset_counts(job_id, task_progress=task_progress)
 
     async def wait_for_turn(self, job: JobStatus) -> None:
-        """Return when `job` may take its next step, or raise `JobFailedError`."""
+        """Return when `job` may take its next step, or raise `RefusalError`."""
         self._has_jobs = True
         if (
             len(self._record.isolated_keys.get(job.job_id, ())) >= _MAXIMUM_ISOLATED_END_COUNT
             and len(self._record.ended_keys[job.job_id]) >= _MAXIMUM_END_COUNT
         ):
-            raise JobFailedError(
+            raise RefusalError(
+                "invalid_configuration",
                 f"The leader's process ended {_MAXIMUM_ISOLATED_END_COUNT} times while only this "
-                "job ran, and it made no progress. Check the coordinators' memory and logs, or use "
-                "a smaller model."
+                "job ran, and it made no progress. Check the coordinators' memory and logs. If the "
+                "job was the cause, use a smaller model, and otherwise repeat it.",
             )
         if self._is_gated:
             self._has_new_waiter.set()
