@@ -99,7 +99,7 @@ async def test_two_delayed_jobs_leave_room_for_a_job_on_another_dataset():
 
 @run_in_event_loop
 async def test_stalled_transfer_loses_its_reservation(monkeypatch):
-    monkeypatch.setattr(result_memory, "_TRANSFER_TIMEOUT_SECONDS", 0.01)
+    monkeypatch.setattr(result_memory, "TRANSFER_TIMEOUT_SECONDS", 0.01)
     await result_memory.reserve_transfer(CAPACITY)
     release_bytes = await asyncio.wait_for(result_memory.reserve_transfer(CAPACITY), 60)
     release_bytes()

@@ -34,6 +34,7 @@ class Reservation:
         self.kind, self.priority = kind, priority
         # It gets the priority of a more urgent request that waits for these bytes.
         self.raise_priority: Callable[[int], None] | None = None
+        self.is_delayed: Callable[[], bool] = lambda: False  # its user could not use a grant now
         self.sequence = next(account.sequence_numbers)
         self.byte_count = self.requested_bytes = 0
         self.is_idle = False  # see `mark_idle`
@@ -53,6 +54,11 @@ class Reservation:
     @property
     def is_worth_trimming(self) -> bool:
         return self.byte_count >= _MINIMUM_TRIMMED_BYTES
+
+    @property
+    def is_awaited(self) -> bool:
+        """Whether a request that is not delayed waits for the capacity that these bytes take."""
+        return self.byte_count > 0 and self._account.has_waiter(self.is_large)
 
     def request_bytes(self, byte_count: int) -> asyncio.Future[None] | None:
         """Grow to `byte_count`, and return None. If that must wait, return the future grant."""
@@ -85,6 +91,10 @@ class MemoryAccount:
     @property
     def used_bytes(self) -> int:
         return self._large_bytes + self._small_bytes + self._optional_bytes
+
+    def has_waiter(self, is_large: bool) -> bool:
+        waiters = (x for x in self._waiters if not x.is_delayed())
+        return any((x.requested_bytes > _MAXIMUM_SMALL_BYTES) == is_large for x in waiters)
 
     def take_optional_bytes(self, byte_count: int) -> bool:
         """Charge `byte_count` if it fits now, for a user that can also do without it."""

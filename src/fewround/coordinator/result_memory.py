@@ -10,7 +10,7 @@ from fewround.store.repository import Repository
 # The memory for each byte of JSON: the text, its objects, and what is derived from them.
 DECODING_FACTOR = 5
 # A client that has stalled for this long no longer holds up the transfers of others.
-_TRANSFER_TIMEOUT_SECONDS = 30.0
+TRANSFER_TIMEOUT_SECONDS = 30.0
 
 
 async def measure_results(repository: Repository, job_ids: Iterable[str]) -> int:
@@ -35,7 +35,7 @@ async def reserve_transfer(byte_count: int) -> Callable[[], None]:
         reservation.reduce_bytes(0)
         raise
     loop = asyncio.get_running_loop()
-    timer = loop.call_later(_TRANSFER_TIMEOUT_SECONDS, reservation.reduce_bytes, 0)
+    timer = loop.call_later(TRANSFER_TIMEOUT_SECONDS, reservation.reduce_bytes, 0)
 
     def release_bytes() -> None:
         timer.cancel()

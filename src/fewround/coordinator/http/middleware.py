@@ -1,7 +1,7 @@
 """What every HTTP request passes through: cancellation, authorization, errors and fencing."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -15,6 +15,7 @@ from fewround.coordinator.access.tokens import Submitter, authenticate_client
 from fewround.coordinator.connections.worker_socket import read_authorization
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http.dataset_limits import DatasetLimit, create_limit_error
+from fewround.coordinator.http.downloads import create_chunked_response
 from fewround.coordinator.http.route_table import JOB_PARAMETERS, READ_METHODS, Route
 from fewround.coordinator.leadership.leader import Access, Leader
 from fewround.coordinator.leadership.service import Coordinator
@@ -36,7 +37,6 @@ ROUTES = web.AppKey("routes", dict[tuple[str, str], Route])  # by method and pat
 _SUBMITTER = web.RequestKey("submitter", Submitter)
 
 _MAXIMUM_UNCHARGED_BODY_BYTES = 2**16
-_RESPONSE_CHUNK_BYTES = 2**22  # one write is encrypted without a pause for other tasks
 # Waiting clients repeat these requests, whose handlers change nothing.
 _CANCELLABLE_ROUTES = frozenset({"/readyz", "/v1/jobs/{job_id}", "/v1/jobs/{job_id}/result"})
 # These refusals depend on the state, so a delayed copy of the request could pass.
@@ -53,37 +53,10 @@ logger = structlog.get_logger()
 LeaderHandler = Callable[[web.Request, Leader], Awaitable[web.StreamResponse]]
 
 
-async def create_result_response(
-    leader: Leader, job_id: str, load: Callable[[], Awaitable[bytes]]
-) -> web.Response:
-    """Send what `load` returns, once the leader has the memory for the result of `job_id`."""
-    release_bytes = await reserve_transfer(2 * await leader.repository.measure_result(job_id))
-    try:
-        return create_json_response(await load(), on_sent=release_bytes)
-    except BaseException:
-        release_bytes()
-        raise
-
-
-def create_json_response(
-    body: Any, status: int = 200, on_sent: Callable[[], None] = lambda: None
-) -> web.Response:
+def create_json_response(body: Any, status: int = 200) -> web.Response:
     """`body` is a value to encode, or bytes that are JSON already."""
     content = body if isinstance(body, bytes) else msgspec.json.encode(body)
-    if len(content) <= _RESPONSE_CHUNK_BYTES:
-        on_sent()
-        return web.Response(body=content, status=status, content_type="application/json")
-
-    async def iterate_chunks() -> AsyncIterator[bytes]:
-        try:
-            for start in range(0, len(content), _RESPONSE_CHUNK_BYTES):
-                yield content[start : start + _RESPONSE_CHUNK_BYTES]
-                await asyncio.sleep(0)
-        finally:
-            on_sent()
-
-    headers = {"Content-Length": str(len(content)), "Content-Type": "application/json"}
-    return web.Response(body=iterate_chunks(), status=status, headers=headers)
+    return create_chunked_response(lambda: content, status)
 
 
 def encode_error(error: ApiError) -> bytes:

@@ -9,9 +9,9 @@ from fewround.coordinator import catalog
 from fewround.coordinator.access.quotas import check_submission_size
 from fewround.coordinator.commits.keys import resolve_request_key
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.http.downloads import create_result_response
 from fewround.coordinator.http.middleware import (
     create_json_response,
-    create_result_response,
     get_submitter,
 )
 from fewround.coordinator.http.requests import identify_request, read_body, read_query
@@ -152,7 +152,8 @@ async def _import_result(request: web.Request, leader: Leader) -> web.Response:
 
 async def _get_document(request: web.Request, leader: Leader) -> web.Response:
     load = partial(load_model_document, request, leader)
-    return await create_result_response(leader, await find_model_job(request, leader), load)
+    job_id = await find_model_job(request, leader)
+    return await create_result_response(leader.repository, job_id, load)
 
 
 async def find_model_job(request: web.Request, leader: Leader) -> str:

@@ -11,9 +11,9 @@ from fewround.coordinator.access.quotas import check_submission_size
 from fewround.coordinator.commits.keys import resolve_request_key
 from fewround.coordinator.commits.steps import run_commit
 from fewround.coordinator.errors import ApiError
+from fewround.coordinator.http.downloads import create_result_response
 from fewround.coordinator.http.middleware import (
     create_json_response,
-    create_result_response,
     get_submitter,
 )
 from fewround.coordinator.http.requests import identify_request, read_body, read_query
@@ -199,7 +199,8 @@ async def _get_result(request: web.Request, leader: Leader) -> web.Response:
         load = partial(leader.jobs.load_split_result, status.job_id)
     else:
         load = partial(leader.jobs.load_result, status.job_id, query.manifest)
-    return await create_result_response(leader, status.job_id, load)
+    is_full = query.manifest == "full"
+    return await create_result_response(leader.repository, status.job_id, load, is_full)
 
 
 async def _get_block_list(request: web.Request, leader: Leader) -> web.Response:
