@@ -294,6 +294,7 @@ def test_raised_priority_applies_to_a_queued_job_and_to_sent_tasks(is_started):
 def test_few_jobs_run_beside_one_of_a_higher_priority(is_commit, monkeypatch):
     scenario = Scenario(only="abcd")
     scenario.open_job("urgent", priority=1, is_commit=is_commit)
+    scenario.start_exchange(job_id="urgent")
     for index in range(200):
         scenario.open_job(str(index))
     runs = scenario.core.jobs.values()
@@ -302,8 +303,8 @@ def test_few_jobs_run_beside_one_of_a_higher_priority(is_commit, monkeypatch):
     monkeypatch.setattr(admission, "_get_order", get_order := Mock(wraps=admission._get_order))
     scenario.handle_event(events.TimeElapsed(0.01))
     assert get_order.call_count < 100
-    scenario.handle_event(events.JobPaused("urgent", is_paused=True))
-    assert sum(run.is_started for run in runs) == MAXIMUM_RUNNING_JOB_COUNT + 1
+    scenario.advance_time(admission._SHORT_EXCHANGE_SECONDS)
+    assert sum(run.is_started for run in runs) == MAXIMUM_RUNNING_JOB_COUNT
 
 
 def test_started_jobs_make_way_for_one_of_a_higher_priority():

@@ -2,8 +2,8 @@
 
 Within a priority, jobs are ordered by a deadline in virtual time, as in weighted fair queueing.
 Virtual time is the work that each client would have received from an equal share of the cluster.
-It increases with all work, so a waiting job eventually precedes every new one. No clock is
-involved, and a new leader derives the order again from the saved jobs.
+It increases with all work, so a waiting job eventually precedes every new one. The order involves
+no clock, and a new leader derives it again from the saved jobs.
 """
 
 import heapq
@@ -21,8 +21,10 @@ from fewround.errors import Reason
 # Workers run this many jobs ahead of one that is slow or has taken over rows. The limit bounds the
 # memory of their samples and filters.
 MAXIMUM_RUNNING_JOB_COUNT = 8
-# Jobs below the highest running priority only fill its gaps. More would delay its messages.
+# Further jobs of a lower priority would delay the messages of a job with short exchanges. A job
+# counts as such for `_SHORT_EXCHANGE_SECONDS` after the request of each.
 MAXIMUM_LOWER_PRIORITY_JOB_COUNT = 2
+_SHORT_EXCHANGE_SECONDS = 3.0
 # A running job with more than this multiple of a job's work does not count toward its limit.
 _WORK_RATIO = 4
 # A job's own work counts this often in its deadline. With 1, the deadline of the job that is about
@@ -42,6 +44,7 @@ class _Entry:
     deadline: float
     sequence: int
     charged_work: float = 0.0
+    requested_at: float = -math.inf  # of its latest exchange
 
     @property
     def work(self) -> float:
@@ -91,11 +94,11 @@ class Admission:
         if not self._entries:
             self._virtual_time = 0.0  # so that a float always resolves one row
 
-    def rank_exchange(self, request: ExchangeRequested) -> tuple[int, float]:
+    def rank_exchange(self, request: ExchangeRequested, now: float) -> tuple[int, float]:
         """Charge the job for `request`, and return the rank of its tasks."""
         self.dequeue_job(request.job_id)
         entry = self._entries[request.job_id]
-        job = entry.run.job
+        job, entry.requested_at = entry.run.job, now
         round_work = _ROUND_SHARE * job.snapshot.row_count
         if request.measures_speed and request.block_ids is None:  # it has no stored results
             work = _MINIMUM_SHARE * job.snapshot.row_count if request.accepts_quorum else round_work
@@ -108,7 +111,7 @@ class Admission:
                 return -job.priority, min(entry.deadline, self._virtual_time + round_work)
         return -job.priority, entry.deadline
 
-    def iterate_jobs(self) -> Iterator[tuple[JobRun, bool]]:
+    def iterate_jobs(self, now: float) -> Iterator[tuple[JobRun, bool]]:
         """Yield the jobs in order, and whether each may start or continue, which the caller does.
 
         A job that is omitted was not admitted before, and is not now.
@@ -117,7 +120,7 @@ class Admission:
         # Jobs that wait for memory keep new ones from starting, but not those that hold it.
         waiting_works: list[float] = []
         lower_works: list[float] = []  # of the running jobs below `highest_priority`
-        highest_priority = -math.inf  # of the running jobs, except commits
+        highest_priority = -math.inf  # of the running jobs with short exchanges, except commits
         shared_reasons, waiter_reasons = self._find_shared_delays()
 
         def has_slot(entry: _Entry, work: float, is_new: bool) -> bool:
@@ -148,7 +151,7 @@ class Admission:
                 insort(running_works, entry.work)
                 if run.job.priority < highest_priority:
                     insort(lower_works, entry.work)
-                elif not run.job.is_commit:
+                elif now < entry.requested_at + _SHORT_EXCHANGE_SECONDS and not run.job.is_commit:
                     highest_priority = run.job.priority
             elif run.waits_for_memory and not run.delay_reason:
                 insort(waiting_works, entry.work)

@@ -133,6 +133,12 @@ class JobPaused(Struct, frozen=True):
     waits_for_memory: bool = False  # only a job that has started may then take its slot
 
 
+class SumsDiscarded(Struct, frozen=True):
+    """The job's open exchange only waits for its rows. The job must ignore its result."""
+
+    job_id: str
+
+
 class PriorityRaised(Struct, frozen=True):
     job_id: str
     priority: int
@@ -175,6 +181,7 @@ Event = (
     | JobOpened
     | ExchangeRequested
     | JobPaused
+    | SumsDiscarded
     | PriorityRaised
     | JobClosed
     | InventoriesRequested

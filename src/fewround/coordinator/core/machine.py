@@ -28,6 +28,7 @@ from fewround.coordinator.core.events import (
     ReportError,
     Send,
     SnapshotCommitted,
+    SumsDiscarded,
     TimeElapsed,
     WorkerConnected,
     WorkerDisconnected,
@@ -82,7 +83,7 @@ class Core:
                 instructions += self._prepare_plans()
                 instructions += self._scans.check_timeouts()
                 busy_workers = self._check_replies()
-                for run, _ in self._admission.iterate_jobs():
+                for run, _ in self._admission.iterate_jobs(self.registry.now):
                     if not run.is_queued:
                         instructions += self._run_step(
                             run, JobRun.check_timeouts, seconds, busy_workers
@@ -117,6 +118,10 @@ class Core:
             case PriorityRaised(job_id, priority) if job_id in self.jobs:
                 self._admission.dequeue_job(job_id)
                 instructions += self._run_step(self.jobs[job_id], self._raise_priority, priority)
+            case SumsDiscarded(job_id):
+                if (delayed := self.jobs.get(job_id)) and delayed.exchange:
+                    delayed.exchange.sums.discard_sums()
+                return []
             case JobClosed(job_id) if job_id in self.jobs:
                 instructions += self._close_job(job_id)
             case InventoriesRequested():
@@ -150,7 +155,7 @@ class Core:
         return Counter(task.worker for each in exchanges for task in each.outstanding.values())
 
     def _request_exchange(self, request: ExchangeRequested) -> None:
-        request = replace(request, rank=self._admission.rank_exchange(request))
+        request = replace(request, rank=self._admission.rank_exchange(request, self.registry.now))
         run = self._active_jobs[request.job_id] = self.jobs[request.job_id]
         run.request_exchange(request, self.epoch, self.planner)
 
@@ -173,7 +178,7 @@ class Core:
             for task in reversed(exchange.outstanding.values())
         }
         self.registry.await_replies(earliest)
-        return earliest.keys()
+        return set(earliest)  # a difference with a view of keys would visit all of them
 
     def _handle_message(self, worker: str, message: CoreMessage) -> list[Instruction]:
         instructions: list[Instruction] = []
@@ -225,7 +230,7 @@ class Core:
 
     def _update_jobs(self) -> list[Instruction]:
         instructions: list[Instruction] = []
-        for run, is_admitted in self._admission.iterate_jobs():
+        for run, is_admitted in self._admission.iterate_jobs(self.registry.now):
             if is_admitted or not run.is_queued:
                 instructions += self._run_step(run, self._update_job, is_admitted)
             else:

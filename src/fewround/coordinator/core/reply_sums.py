@@ -73,6 +73,7 @@ class ReplySums:
         self, size: int, label_limits: Mapping[str, int] = {}, holds_replies: bool = True
     ) -> None:
         """`label_limits` is a result of `list_label_limits`."""
+        self.is_discarded = False
         self._size = size
         self._label_limits = label_limits
         self._label_bytes = 0  # of the sets that have a limit
@@ -96,6 +97,9 @@ class ReplySums:
         """Hold an accepted `reply`, or take its sums. `outstanding_count` more are expected."""
         if (aggregate := reply.aggregate).errors:
             return
+        if self.is_discarded:
+            aggregate.sums, aggregate.pattern, aggregate.labels = NO_SUMS, None, {}
+            return
         if sum(map(len, aggregate.labels.values())) > _MAXIMUM_HELD_LABEL_COUNT:
             self._take_labels(aggregate)
         if isinstance(reply, HeldContribution):
@@ -114,6 +118,12 @@ class ReplySums:
             addend = self._held.pop()
             self._total.add_sums(addend.sums, addend.pattern)
             addend.sums, addend.pattern = NO_SUMS, None
+
+    def discard_sums(self) -> None:
+        """Free the sums and the united labels of all replies, also of later ones."""
+        for aggregate in filter(None, (*self._held, self._label_carrier)):
+            aggregate.sums, aggregate.pattern, aggregate.labels = NO_SUMS, None, {}
+        self.is_discarded, self._held, self._total, self._subtotals = True, [], None, {}
 
     def close(self) -> list[ExpectedSubtotal]:
         """Give the sums that were taken to one of their replies, and return what relays owe."""

@@ -158,11 +158,14 @@ class RelayProcess:
             self._discard_obsolete_subtotal(token)
 
     def _discard_obsolete_subtotal(self, token: Token) -> None:
-        """Repeat itself until the subtotal is collected, or its job or its leadership has ended."""
+        """Repeat itself until the subtotal is collected, or its job no longer needs it."""
         if token not in self._open_tokens:
             return
         core = leader.driver.core if (leader := self._coordinator.leader) else None
-        if core and core.epoch == token.epoch and token.job_id in core.jobs:
+        run = core.jobs.get(token.job_id) if core and core.epoch == token.epoch else None
+        exchange = run.exchange if run else None
+        is_obsolete = exchange and (exchange.sums.is_discarded or exchange.coverage.token != token)
+        if run and not is_obsolete:
             loop = asyncio.get_running_loop()
             loop.call_later(_CLEANUP_SECONDS, self._discard_obsolete_subtotal, token)
         else:
