@@ -169,23 +169,24 @@ def run_cases(workers, monitor, directory, row_count, client_count):
         formula, options = MODELS[name]
         return client.fit(DATASET, formula, **options)
 
+    def deliver_late_claims(pattern):
+        link_stage(directory / "late", directory / "data", worker_count, pattern)
+        client.commit_dataset(DATASET, remove=[pattern], expect_rows=row_count)
+
     workers.link_dataset(directory / "data")
     client.create_dataset(DATASET, worker_count, worker_count, row_identity="none")
     monitor.run_case("commit", lambda: client.commit_dataset(DATASET))
     fits = {name: run_fit(name, functools.partial(fit_model, name)) for name in MODELS}
     monitor.run_case("idle work", workers.wait_for_idle_work)
-    link_stage(directory / "late", directory / "data", worker_count)
-    options = {"remove": ["month=2025-*/*"], "expect_rows": row_count}
-    monitor.run_case("commit of late claims", lambda: client.commit_dataset(DATASET, **options))
+    monitor.run_case("commit of late claims", lambda: deliver_late_claims("month=2025-0*/*"))
     for name in ("rate", "frequency"):
         run_fit(f"refit: {name}", functools.partial(client.refit, fits[name], max_rate_change=0.05))
 
     def run_busy_night():
-        """The delivery undoes the late claims. The last worker is paused for two minutes."""
+        """After the night, the last worker is paused for two minutes."""
         with run_clients(workers.cluster.config, client_count, row_count):
             time.sleep(LOAD_SECONDS)
-            link_stage(directory / "base", directory / "data", worker_count, "month=2025-*/*")
-            client.commit_dataset(DATASET, **options)
+            deliver_late_claims("month=2025-1*/*")
             time.sleep(LOAD_SECONDS)
             workers.processes[-1].suspend()
             time.sleep(4 * LOAD_SECONDS)
