@@ -15,6 +15,8 @@ from fewround.coordinator.commits.transaction import RowComparison
 from fewround.coordinator.core.worker_registry import BRIEF_SILENCE_SECONDS, WorkerRegistry
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.http import placement_routes
+from fewround.coordinator.jobs import outputs
+from fewround.coordinator.jobs.output_records import is_abandoned
 from fewround.coordinator.leadership import retention
 from fewround.errors import RefusalError
 from fewround.passes.inference.cluster_sketch import read_sketch_key
@@ -23,6 +25,7 @@ from fewround.protocol.datasets import Inventory
 from fewround.protocol.deliveries import Addition, Delivery
 from fewround.protocol.messages import Registration
 from fewround.store.interface import ConflictError, StoreFullError
+from fewround.store.records import OUTPUT_PREFIX, OutputRecord
 from fewround.store.repository import Repository
 from fewround.store.sqlite import SqliteStore
 from tests.support.commits import X, Y
@@ -319,6 +322,17 @@ async def test_refused_refit_is_repeated_only_after_a_change_of_files(tmp_path):
         assert (first.reason.code, await run_job(leader)) == ("null_value", first)
         set_files(leader, worker="ac")
         assert "new --idempotency-key" in (await run_job(leader)).reason.message
+
+
+@run_in_event_loop
+async def test_output_of_a_cancelled_job_stays_abandoned_after_its_deletion(tmp_path):
+    async with run_leader(store := SqliteStore(tmp_path)) as (leader, _):
+        repository, job_id = leader.repository, (await leader.jobs.submit_job(SUBMISSION)).job_id
+        await outputs._save_record(repository, OutputRecord("scores", job_id, (), ("w",), True))
+        with patch_full_store(store):
+            await leader.jobs.cancel_job(job_id)
+            await leader.jobs.delete_job(job_id)
+            assert is_abandoned(repository, repository.get_records(OUTPUT_PREFIX)["scores/"])
 
 
 @run_in_event_loop

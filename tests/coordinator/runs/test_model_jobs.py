@@ -99,3 +99,17 @@ async def test_model_waits_for_a_delayed_run_that_has_its_unsaved_hold(tmp_path,
         del earlier.fits["m0"]
         may_end.set()
         assert await list_statuses(leader, run) == ["refused"] * MODEL_COUNT
+
+
+@run_in_event_loop
+async def test_later_night_does_not_wait_for_the_repetition_of_a_delayed_one(tmp_path):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        may_end = await prepare_models(leader)
+        leader.jobs.is_delayed = lambda *_: True
+        runs = [await submit_run(leader) for _ in range(3)]
+        await commit_files(leader.repository, "a", "b")
+        runs.append(await submit_run(leader))
+        await wait_until(lambda: len(leader.jobs.active) == 2 * MODEL_COUNT)
+        may_end.set()
+        for run in runs:
+            assert await list_statuses(leader, run) == ["refused"] * MODEL_COUNT

@@ -16,6 +16,7 @@ from fewround.coordinator.errors import ApiError
 from fewround.coordinator.foreground import run_in_foreground
 from fewround.coordinator.job_lock import JobLock
 from fewround.coordinator.jobs.execution import Execution
+from fewround.coordinator.jobs.output_records import withdraw_output
 from fewround.coordinator.manifests.assignments import LogHead, prepare_log
 from fewround.coordinator.manifests.block_lists import BlockLists, ListedBlocks
 from fewround.coordinator.manifests.compact import convert_to_compact, create_saved_result
@@ -179,6 +180,8 @@ class JobResults:
                 )
 
         check_unused()
+        if status.status != "complete":
+            await withdraw_output(self._repository, job_id)
         async with self._assignment_lock.acquire(status.kind, status.priority):
             log_id = self._assignment_logs.get(status.dataset, ("",))[0]
             users = (job for job in self._repository.jobs.values() if job.assignment_log == log_id)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from fewround.protocol.api import FINAL_STATES
 from fewround.protocol.messages import DirectoryReply, HeldOutput
 from fewround.protocol.outputs import STAGING_DIRECTORY
+from fewround.store.record_repository import serialize_write
 from fewround.store.records import OUTPUT_PREFIX, OutputRecord
 from fewround.store.repository import Repository
 
@@ -22,6 +23,16 @@ def is_complete(repository: Repository, record: OutputRecord) -> bool:
 
 def is_unfinished(repository: Repository, record: OutputRecord) -> bool:
     return not (is_complete(repository, record) or is_abandoned(repository, record))
+
+
+@serialize_write
+async def withdraw_output(repository: Repository, job_id: str) -> None:
+    """Unpublish an unsuccessful job's output, which would count as complete without its job."""
+    for key, record in list(repository.get_records(OUTPUT_PREFIX).items()):
+        if record.job_id == job_id and record.is_published and is_abandoned(repository, record):
+            workers = tuple(sorted({*record.workers, *record.backup_workers}))
+            withdrawn = replace(record, workers=workers, is_published=False)
+            await repository.write_records({OUTPUT_PREFIX + key: withdrawn}, use_reserve=True)
 
 
 def omit_retired_workers(repository: Repository, record: OutputRecord) -> OutputRecord:

@@ -23,6 +23,7 @@ from fewround.coordinator.jobs.output_records import (
     is_complete,
     is_unfinished,
     omit_retired_workers,
+    withdraw_output,
 )
 from fewround.errors import RefusalError, abbreviate_names, create_reason
 from fewround.passes.scoring.scores import Publication, PublicationRequest
@@ -230,10 +231,8 @@ class Outputs:
             pending = await self._call_step(saved, "finish", saved.backup_workers)
             record = replace(saved, job_ids=(saved.job_id,), replaced=None, backup_workers=pending)
         else:
-            if saved.is_published:  # the deletion of its job would otherwise end the removal
-                workers = tuple(sorted({*saved.workers, *saved.backup_workers}))
-                saved = replace(saved, workers=workers, is_published=False)
-                await _save_record(self._repository, saved)
+            await withdraw_output(self._repository, saved.job_id)
+            saved = self._get_record(saved.name) or saved
             is_restored = self._is_restored(saved.job_id)
             if is_restored and await self._reconcile_attempts(saved, self._call_briefly) is None:
                 return

@@ -206,7 +206,14 @@ class ModelJobs:
                 self._lend_priority(other, priority)
 
     def _is_delayed(self, run: ActiveRun, readable: Snapshot | None = None) -> bool:
-        return any(self._jobs.is_delayed(job_id, readable) for job_id in run.job_ids.values())
+        """A repetition of a delivery's run has no job while it waits, so it shares that delay."""
+        delivery = run.record.target.delivery
+        repeated = {
+            id(x): x for x in run.awaited_runs.values() if x.record.target.delivery == delivery
+        }
+        return any(self._jobs.is_delayed(x, readable) for x in run.job_ids.values()) or any(
+            self._is_delayed(other, readable) for other in repeated.values()
+        )
 
     async def _submit_within_quota(self, run: ActiveRun, plan: FitPlan) -> JobStatus:
         """Return the job of `plan`. While the jobs of runs fill the quota, wait for one of them."""
