@@ -7,7 +7,8 @@
   - The leader of the majority overwrote the head on member 0, the only one with the result.
   - A coordinator that first reached member 0 could lead. Its writes gave the other two a current head, so that no worker could reveal what they lacked.
 - **Fix:** A campaign compares the head too, so a leadership changes only the members whose head it has read. It does not start if a member has another head, unless a majority has this one.
-  The third member stays intact, and the manual recovers the store from its backup.
+  The third member stays intact, and the manual recovers the store from it with `force-new-cluster`.
+  The first procedure read it while all three ran. In 8 of 12 runs it never became ready then, apparently because it follows the new log only if both logs have one term at its last entry.
 - **Still open:** The script fails, because that recovery needs an operator. It also needs the third member's database to have the write, which etcd saves up to 0.1 s after its log, and it must precede a snapshot from the majority.
 
   | Option | Why not |
