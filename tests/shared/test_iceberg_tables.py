@@ -329,7 +329,17 @@ def test_a_manifest_list_without_its_last_block_is_refused(cluster, store, name,
     commit_and_check(cluster, name, table)
 
 
-NO_EVIDENCE = pytest.mark.xfail(strict=True, reason="an overwrite may have dropped that manifest")
+def replace_summary(store, table, summary, is_parent_expired=False):
+    metadata = json.loads(store.read_object(table.metadata_location))
+    metadata["snapshots"][-1]["summary"] = summary
+    if is_parent_expired:
+        metadata["snapshots"][-2]["manifest-list"] += ".expired"
+    store.write_object(table.metadata_location, json.dumps(metadata).encode())
+
+
+def truncate_manifest_list(store, table):
+    content = store.read_object(uri := table.current_snapshot().manifest_list)
+    store.write_object(uri, content[: content[:-16].rindex(content[-16:]) + 16])
 
 
 @pytest.mark.parametrize(
@@ -337,26 +347,36 @@ NO_EVIDENCE = pytest.mark.xfail(strict=True, reason="an overwrite may have dropp
     [
         {"operation": "append"},
         {"operation": "overwrite", "added-data-files": "1"},
-        pytest.param({"operation": "overwrite"}, marks=NO_EVIDENCE),
+        {"operation": "overwrite"},
     ],
 )
 def test_a_truncated_manifest_list_without_totals_is_refused(store, table, tmp_path, summary):
-    metadata = json.loads(store.read_object(table.metadata_location))
-    metadata["snapshots"][-1]["summary"] = summary
-    store.write_object(table.metadata_location, json.dumps(metadata).encode())
+    replace_summary(store, table, summary)
     assert list_table(table, tmp_path)
-    content = store.read_object(uri := table.current_snapshot().manifest_list)
-    store.write_object(uri, content[: content[:-16].rindex(content[-16:]) + 16])
+    truncate_manifest_list(store, table)
+    with pytest.raises(StorageError, match="if it is truncated"):
+        list_table(table, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing lists the lost files")
+def test_a_truncated_manifest_list_without_counts_or_a_parent_is_refused(store, table, tmp_path):
+    replace_summary(store, table, {"operation": "append"}, is_parent_expired=True)
+    truncate_manifest_list(store, table)
     with pytest.raises(StorageError, match="if it is truncated"):
         list_table(table, tmp_path)
 
 
 def test_an_append_without_totals_needs_no_files_of_its_parent(store, table, tmp_path):
-    metadata = json.loads(store.read_object(table.metadata_location))
-    metadata["snapshots"][-1]["summary"] = {"operation": "append"}
-    metadata["snapshots"][0]["manifest-list"] += ".expired"
-    store.write_object(table.metadata_location, json.dumps(metadata).encode())
+    replace_summary(store, table, {"operation": "append"}, is_parent_expired=True)
     assert list_table(table, tmp_path)
+
+
+@pytest.mark.parametrize("condition", ["month == 0", "age == 3", "age >= 0"])
+def test_a_deletion_without_counts_is_no_truncation(store, table, tmp_path, condition):
+    table.delete(condition)
+    replace_summary(store, table, {"operation": "overwrite"})
+    sources = unpack_sources(list_table(table, tmp_path).sources)
+    assert len(sources) == len(list_data_files(table))
 
 
 def test_a_listing_whose_deletes_exceed_a_message_is_refused():

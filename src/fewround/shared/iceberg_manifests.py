@@ -2,12 +2,12 @@
 
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import chain
-from typing import Any
+from typing import Any, NamedTuple
 
 from pyiceberg.avro.file import AvroFile
 from pyiceberg.manifest import (
@@ -20,7 +20,7 @@ from pyiceberg.manifest import (
     ManifestFile,
     read_manifest_list,
 )
-from pyiceberg.table.snapshots import Operation, Snapshot
+from pyiceberg.table.snapshots import Snapshot
 
 from fewround.locations.objects import StorageError
 from fewround.locations.storage import Storage
@@ -34,6 +34,9 @@ _PATH_FIELD_ID = 2147483546  # of a position delete file's `file_path`
 _SYNC_MARKER_BYTES = 16
 _VECTOR_FRAME_BYTES = 8  # the length and the checksum, which Puffin counts in a blob's size
 _THREAD_COUNT = 8
+_TOTAL_KEYS = ("total-data-files", "total-delete-files")
+_ADDED_KEYS = ("added-data-files", "added-delete-files")
+_REMOVED_KEYS = ("deleted-data-files", "removed-delete-files")
 _REWRITE_REMEDY = "Rewrite the table's data files, as with Spark's rewrite_data_files."
 
 
@@ -53,12 +56,17 @@ class LiveEntry:
     vector_range: tuple[int | None, int | None]  # the offset and the size in a Puffin file
 
 
+class _Manifest(NamedTuple):
+    entries: list[LiveEntry]
+    removed_paths: list[str]  # of its entries with the status `DELETED`
+
+
 class ManifestReader:
     """Manifests never change, so it keeps those of the last snapshot, and reads only new ones."""
 
     def __init__(self, storage: Storage) -> None:
         self._storage = storage
-        self._entries: dict[tuple[object, ...], list[LiveEntry]] = {}
+        self._manifests: dict[tuple[object, ...], _Manifest] = {}
         self._deleted_paths: dict[LiveEntry, list[str]] = {}  # by position delete file
 
     def list_entries(
@@ -66,20 +74,22 @@ class ManifestReader:
     ) -> list[LiveEntry]:
         """A manifest list has no stated length, so only the summary or `parent` shows a cut."""
         manifests = self._load_manifests(table_id, snapshot)
-        entries = list(chain.from_iterable(manifests.values()))
-        if len(entries) < (stated_count := _count_stated_files(snapshot, "total")):
+        entries = _list_live_entries(manifests.values())
+        if len(entries) < (stated_count := _count_stated_files(snapshot, _TOTAL_KEYS)):
             evidence = (
                 f"the snapshot's total-data-files and total-delete-files count {stated_count:,}"
             )
             raise _create_truncation_error(snapshot, f"has {len(entries):,} files, but {evidence}")
         if not stated_count:
-            self._check_changes(table_id, snapshot, parent, entries)
-        self._entries = manifests
+            _check_additions(snapshot, entries)
+            kept = self._list_parent_entries(table_id, parent) if parent else []
+            _check_removals(snapshot, manifests.values(), kept)
+        self._manifests = manifests
         return entries
 
     def _load_manifests(
         self, table_id: str, snapshot: Snapshot
-    ) -> dict[tuple[object, ...], list[LiveEntry]]:
+    ) -> dict[tuple[object, ...], _Manifest]:
         manifest_list = snapshot.manifest_list
         with _check_avro_file(manifest_list):
             size = self._storage.get_info(manifest_list).size
@@ -87,31 +97,19 @@ class ManifestReader:
         keys = [
             (table_id, x.manifest_path, x.manifest_length, x.sequence_number) for x in manifests
         ]
-        new = {key: x for key, x in zip(keys, manifests, strict=True) if key not in self._entries}
+        known = self._manifests
+        new = {key: x for key, x in zip(keys, manifests, strict=True) if key not in known}
         with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-            self._entries |= zip(new, executor.map(self._read_manifest, new.values()), strict=True)
-        return {key: self._entries[key] for key in keys}
+            known |= zip(new, executor.map(self._read_manifest, new.values()), strict=True)
+        return {key: known[key] for key in keys}
 
-    def _check_changes(
-        self, table_id: str, snapshot: Snapshot, parent: Snapshot | None, entries: list[LiveEntry]
-    ) -> None:
-        """Refuse `entries` if they lack a file that `snapshot` adds, or that an append keeps."""
-        added_count = sum(entry.snapshot_id == snapshot.snapshot_id for entry in entries)
-        if added_count < (stated_count := _count_stated_files(snapshot, "added")):
-            problem = f"has {added_count:,} new files, but the snapshot has added {stated_count:,}"
-            raise _create_truncation_error(snapshot, problem)
-        if not (parent and snapshot.summary and snapshot.summary.operation == Operation.APPEND):
-            return
+    def _list_parent_entries(self, table_id: str, parent: Snapshot) -> list[LiveEntry]:
         try:
-            kept = chain.from_iterable(self._load_manifests(table_id, parent).values())
+            return _list_live_entries(self._load_manifests(table_id, parent).values())
         except StorageError as error:
             if error.cause in PERMANENT_CAUSES:  # an expiry may have deleted its files
-                return
+                return []
             raise
-        paths = {entry.path for entry in kept if entry.content == DataFileContent.DATA}
-        if lost := paths.difference(entry.path for entry in entries):
-            problem = f"lacks {len(lost):,} files of the snapshot to which it appends"
-            raise _create_truncation_error(snapshot, problem)
 
     def match_deletes(
         self, entries: Iterable[LiveEntry]
@@ -172,7 +170,7 @@ class ManifestReader:
                 raise ValueError
         return file
 
-    def _read_manifest(self, manifest: ManifestFile) -> list[LiveEntry]:
+    def _read_manifest(self, manifest: ManifestFile) -> _Manifest:
         uri = manifest.manifest_path
         if manifest.key_metadata:
             raise create_feature_error("encryption", "Write its rows to a table without it.")
@@ -180,19 +178,60 @@ class ManifestReader:
             file = self._load_avro_file(uri, manifest.manifest_length)
             schema = MANIFEST_ENTRY_SCHEMAS[_FORMAT_VERSION]
             with AvroFile[ManifestEntry](file, schema, {-1: ManifestEntry, 2: DataFile}) as reader:
-                live = [entry for entry in reader if entry.status != ManifestEntryStatus.DELETED]
+                entries = list(reader)
+            live = [entry for entry in entries if entry.status != ManifestEntryStatus.DELETED]
             counts = manifest.added_files_count, manifest.existing_files_count
             if None not in counts and len(live) != sum(filter(None, counts)):
                 raise ValueError
             if None in counts and len(file) < manifest.manifest_length:
                 raise ValueError
-            return [_convert_entry(entry, manifest) for entry in live]
+            removed = (x for x in entries if x.status == ManifestEntryStatus.DELETED)
+            paths = [entry.data_file.file_path for entry in removed]
+            return _Manifest([_convert_entry(entry, manifest) for entry in live], paths)
 
 
-def _count_stated_files(snapshot: Snapshot, prefix: str) -> int:
-    """Return the `total` or `added` files of the summary, in which both are optional."""
+def _list_live_entries(manifests: Iterable[_Manifest]) -> list[LiveEntry]:
+    return list(chain.from_iterable(manifest.entries for manifest in manifests))
+
+
+def _count_stated_files(snapshot: Snapshot, keys: Iterable[str]) -> int:
+    """Return the sum of the summary's `keys`, all of which are optional."""
     counts = snapshot.summary.additional_properties if snapshot.summary else {}
-    return sum(int(counts.get(f"{prefix}-{kind}-files", 0)) for kind in ("data", "delete"))
+    return sum(int(counts.get(key, 0)) for key in keys)
+
+
+def _check_additions(snapshot: Snapshot, entries: Iterable[LiveEntry]) -> None:
+    added_count = sum(entry.snapshot_id == snapshot.snapshot_id for entry in entries)
+    if added_count < (stated_count := _count_stated_files(snapshot, _ADDED_KEYS)):
+        problem = f"has {added_count:,} new files, but the snapshot has added {stated_count:,}"
+        raise _create_truncation_error(snapshot, problem)
+
+
+def _check_removals(
+    snapshot: Snapshot, manifests: Collection[_Manifest], parent_entries: Iterable[LiveEntry]
+) -> None:
+    """Refuse `manifests` if they lack files of the parent, and no entry or count removes those.
+
+    A writer may omit a delete file that applies to no data file any more.
+    """
+    entries = _list_live_entries(manifests)
+    paths = {entry.path for entry in entries}
+    first_sequence = min((x.sequence for x in entries if not x.content), default=2**63)
+    replaced = {entry.referenced_path for entry in entries if entry.file_format == "PUFFIN"}
+    absent = {
+        entry.path
+        for entry in parent_entries
+        if entry.path not in paths
+        if not entry.content
+        or (
+            entry.sequence >= first_sequence
+            and (not (path := entry.referenced_path) or (path in paths and path not in replaced))
+        )
+    }
+    lost = absent.difference(*(manifest.removed_paths for manifest in manifests))
+    if lost and len(absent) > _count_stated_files(snapshot, _REMOVED_KEYS):
+        problem = f"lacks {len(lost):,} files of the previous snapshot, without their removal"
+        raise _create_truncation_error(snapshot, problem)
 
 
 def _create_truncation_error(snapshot: Snapshot, problem: str) -> StorageError:
