@@ -1,13 +1,11 @@
 """Years of nightly commits and refits: the store's size, and the time of each operation.
 
-Usage: python -m benchmarks.store_capacity DIRECTORY [--store etcd] [--nights 1826] [--models 50]
+Usage: python -m benchmarks.store_capacity DIRECTORY [--store etcd] [--nights 1826]
 
 Every night each of 800 workers gets a file with a second replica, and 80 files are restated. The
 result has the commit, a full covariance matrix, two rounds with every worker's contribution, and
 the blocks that were read. One worker's rows move to its replicas each week, and the leader changes
 each month. The changes are written directly to the repository.
-
-With --models, each night has that many published results, which lack the commit.
 """
 
 import argparse
@@ -31,12 +29,10 @@ from fewround.coordinator.manifests.assignments import LogHead
 from fewround.coordinator.manifests.compact import create_saved_result
 from fewround.protocol.api import DatasetCreation
 from fewround.protocol.commit import Change, CommitOutcome
-from fewround.protocol.models import ModelResult
 from fewround.protocol.results import Manifest, Result, create_manifest
 from fewround.store.changelog import NO_BLOCKS
 from fewround.store.etcd import EtcdStore
-from fewround.store.record_repository import serialize_write
-from fewround.store.records import HeldBlock, format_result_key
+from fewround.store.records import HeldBlock
 from fewround.store.repository import Repository
 from fewround.store.sqlite import SqliteStore
 from tests.support.etcd import run_etcd
@@ -78,12 +74,15 @@ class SimulatedCluster:
             holders = {worker, WORKERS[index - self.generator.randrange(1, len(WORKERS))]}
             path = f"load_date={night:04d}/{name}-c000.zstd.parquet"
             self.delivery.append((worker, self.create_block(path, holders)))
+        changes = [(block.id, None) for _, block in restated]
+        self.blocks = self.blocks.apply_changes(changes + [(x.id, x) for _, x in self.delivery])
+        return restated
+
+    def assign_files(self, restated):
         for worker, block in restated:
             self.parts[worker] = Part(set(self.parts[worker]) - {get_range(block)})
         for worker, block in self.delivery:
             self.parts[worker] = Part([*self.parts[worker], get_range(block)])
-        changes = [(block.id, None) for _, block in restated]
-        self.blocks = self.blocks.apply_changes(changes + [(x.id, x) for _, x in self.delivery])
 
     def list_parts(self, absent_worker):
         moved = defaultdict(list)
@@ -142,29 +141,13 @@ class Timings:
             print(f"{name:<28}{first:>10.4f}{last:>10.4f}{max(wall):>10.4f}")
 
 
-@serialize_write
-async def publish_result(repository, job, model, night):
-    fields = {"delivery": f"night-{night}", "snapshot": job.snapshot, "position": (night, night)}
-    result = ModelResult(model=model, version=1, status="published", job_id=job.job_id, **fields)
-    await repository.write_records({format_result_key(model, result.delivery): result})
-
-
-async def save_further_models(repository, first, stored, night, model_count):
-    """Each result is compressed alone, so copies take as much space as other models' results."""
-    for index in range(model_count):
-        job = replace(first, job_id=f"{first.job_id}-{index}") if index else first
-        if index:
-            await repository.finish_job(job, stored.content)
-        await publish_result(repository, job, f"model-{index}", night)
-
-
-async def run_nights(repository, night_count, model_count, timings):
+async def run_nights(repository, night_count, timings):
     cluster = SimulatedCluster()
     creation = DatasetCreation(name="claims", worker_count=len(WORKERS), replica_count=2)
     await repository.create_dataset(creation)
     log_id, head = "", LogHead()
     for night in range(night_count):
-        cluster.deliver_files(night)
+        cluster.assign_files(cluster.deliver_files(night))
         status = create_status(f"job-{night}", "queued")
         with timings.measure("save job and commit"):
             await repository.save_job(status, SUBMISSION)
@@ -172,7 +155,6 @@ async def run_nights(repository, night_count, model_count, timings):
             dataset = await repository.commit_snapshot(dataset, cluster.blocks, WORKERS)
             snapshot = await repository.load_snapshot("claims", dataset.latest_snapshot)
         result, records = cluster.create_result(snapshot, night)
-        result = replace(result, commit=None) if model_count else result
         is_new_leader = night % 30 == 0
         with timings.measure("save result" + ", new leader" * is_new_leader):
             head = LogHead() if is_new_leader else head
@@ -186,7 +168,6 @@ async def run_nights(repository, night_count, model_count, timings):
                 assignment_indices=stored.indices,
             )
             await repository.finish_job(status, stored.content, stored.entries)
-        await save_further_models(repository, status, stored, night, model_count)
     print(
         f"{snapshot.block_count:,} files; the last compact result has {len(stored.content):,} bytes"
     )
@@ -216,10 +197,10 @@ def check_full_result(content, contributions):
     print(f"the last full result has {len(content):,} bytes, and every worker's blocks")
 
 
-async def run_benchmark(store, night_count, model_count):
+async def run_benchmark(store, night_count):
     timings, sizes = Timings(), defaultdict(int)
     async with open_repository(store) as repository:
-        job, contributions = await run_nights(repository, night_count, model_count, timings)
+        job, contributions = await run_nights(repository, night_count, timings)
     content = await read_full_result(store, job, timings)
     async for page in store.iterate_range("", "\x7f", 64):
         for key, value in page:
@@ -235,7 +216,6 @@ def main():
     parser.add_argument("directory", type=Path, help="a new directory for the store")
     parser.add_argument("--store", choices=["sqlite", "etcd"], default="etcd")
     parser.add_argument("--nights", type=int, default=1826)
-    parser.add_argument("--models", type=int, default=0)
     arguments = parser.parse_args()
     arguments.directory.mkdir(parents=True)
     with ExitStack() as stack:
@@ -244,7 +224,7 @@ def main():
             pattern = "*/member/snap/db"
         else:
             store, pattern = SqliteStore(arguments.directory), "store.sqlite"
-        asyncio.run(run_benchmark(store, arguments.nights, arguments.models))
+        asyncio.run(run_benchmark(store, arguments.nights))
         size = next(arguments.directory.glob(pattern)).stat().st_size
         print(f"database file: {size / 2**20:.0f} MiB, {size / QUOTA_BYTES:.0%} of etcd's quota")
 

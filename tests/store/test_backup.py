@@ -5,6 +5,7 @@ import json
 import os
 import random
 import shutil
+import tracemalloc
 from types import SimpleNamespace
 
 import pytest
@@ -16,6 +17,7 @@ from fewround.cluster.formats import format_toml
 from fewround.coordinator.commits.transaction import commit_dataset
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory
+from fewround.store.backup import read_backup, restore_backup, write_backup
 from fewround.store.factory import open_store
 from fewround.store.interface import StoreFormatError, StoreFullError
 from fewround.store.sqlite import SqliteStore
@@ -269,3 +271,19 @@ async def test_coordinator_names_a_truncated_database_without_a_traceback(tmp_pa
     os.truncate(tmp_path / "site/state/store.sqlite", len(RESULT) // 2)
     process = run_command("coordinator", "--config", site.path, exit_code=1)
     assert "is corrupt" in process.stderr and "Traceback" not in process.stderr
+
+
+@run_in_event_loop
+async def test_backup_and_restore_do_not_hold_all_results_in_memory(tmp_path):
+    store, path = SqliteStore(tmp_path / "state"), tmp_path / "backup.zip"
+    async with open_repository(store) as repository:
+        for index in range(800):
+            await repository.finish_job(create_status(f"job-{index}"), RESULT[:30_000])
+        tracemalloc.start()
+        try:
+            await write_backup(store, path)
+            await restore_backup(store, read_backup(path), overwrite=True)
+            peak_bytes = tracemalloc.get_traced_memory()[1]
+        finally:
+            tracemalloc.stop()
+    assert peak_bytes < path.stat().st_size / 2

@@ -95,7 +95,7 @@ async def test_store_with_entries_but_without_a_head_is_not_led(tmp_path):
 async def test_earlier_format_stays_in_a_restore_and_gets_checksums_from_a_leader(
     create_store, directory
 ):
-    store, entries = create_store(), read_backup(directory / "backup.zip")
+    store, entries = create_store(), dict(read_backup(directory / "backup.zip"))
     await store.acquire_leadership("restore")
     await restore_backup(store, entries, overwrite=False)
     restored = await read_entries(store)
@@ -112,7 +112,7 @@ async def test_earlier_format_stays_in_a_restore_and_gets_checksums_from_a_leade
 @pytest.mark.parametrize("changes", [{"sequence": 1}, {"checkpoint_sequence": 3}], ids=str)
 @run_in_event_loop
 async def test_damaged_snapshot_record_without_a_checksum_is_detected(tmp_path, changes):
-    store, entries = SqliteStore(tmp_path), read_backup(FORMAT_3 / "backup.zip")
+    store, entries = SqliteStore(tmp_path), dict(read_backup(FORMAT_3 / "backup.zip"))
     key = "snapshots/claims/0000000002/"
     record = msgspec.msgpack.decode(entries[key], type=SnapshotRecord)
     entries[key] = msgspec.msgpack.encode(replace(record, **changes))
@@ -160,7 +160,7 @@ async def test_log_of_a_moved_database_is_kept_until_the_database_returns(tmp_pa
 
 @run_in_event_loop
 async def test_damaged_result_in_a_backup_of_format_3_fails_only_that_job(tmp_path):
-    store, entries = SqliteStore(tmp_path), read_backup(FORMAT_3 / "backup.zip")
+    store, entries = SqliteStore(tmp_path), dict(read_backup(FORMAT_3 / "backup.zip"))
     key = min(select_entries(entries, "results/"))
     with zipfile.ZipFile(path := tmp_path / "backup.zip", "w") as archive:
         for name, value in (entries | {key: entries[key][::-1]}).items():

@@ -39,7 +39,7 @@ async def test_large_record_is_saved_replaced_and_deleted(create_store):
 
 @run_in_event_loop
 async def test_large_record_of_an_earlier_format_is_restored(create_store):
-    store, entries = create_store(), read_backup(FORMAT_3 / "backup.zip")
+    store, entries = create_store(), dict(read_backup(FORMAT_3 / "backup.zip"))
     key = next(key for key in entries if key.startswith("jobs/"))
     job = msgspec.msgpack.decode(entries[key]) | {"formula": LARGE_TEXT}
     await store.acquire_leadership("restore")

@@ -1,8 +1,13 @@
-"""Backups: ZIP files with one member for each entry. Either store can restore them."""
+"""Backups: ZIP files with one member for each entry. Either store can restore them.
 
+Only the records are held in memory, since the results of some years take gigabytes.
+"""
+
+import asyncio
+import weakref
 import zipfile
-from collections.abc import Iterable, Mapping
-from functools import partial
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
@@ -49,7 +54,13 @@ from fewround.store.records import (
     STORE_FORMAT_VERSION,
     Head,
 )
-from fewround.store.verification import select_entries, verify_entries
+from fewround.store.verification import (
+    BlobErrors,
+    scan_entries,
+    select_entries,
+    verify_entries,
+    verify_references,
+)
 
 _LOCAL_HEADER_BYTES = 30  # of a ZIP member, without its name
 _ENTRY_OVERHEAD_BYTES = 256  # its key, and the database's own fields
@@ -62,32 +73,78 @@ class StoreContent(Struct, frozen=True):
     job_count: int
 
 
-async def write_backup(store: Store, path: Path) -> StoreContent:
+class Archive(Mapping[str, bytes]):
+    """The entries of a backup, each read when it is used. Any damage raises `BadZipFile`."""
+
+    def __init__(self, path: Path) -> None:
+        file = path.open("rb")
+        weakref.finalize(self, file.close)
+        with _convert_archive_errors():
+            self._archive = zipfile.ZipFile(file)
+        members = self._archive.infolist()
+        sizes = (_LOCAL_HEADER_BYTES + len(x.filename) + x.compress_size for x in members)
+        self.is_directory_intact = sum(sizes) == self._archive.start_dir
+        self._members = {x.filename.removesuffix(_MEMBER_SUFFIX): x for x in members}
+
+    def __getitem__(self, key: str) -> bytes:
+        member = self._members[key]
+        with _convert_archive_errors():
+            return self._archive.read(member)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._members)
+
+    def __len__(self) -> int:
+        return len(self._members)
+
+
+async def write_backup(store: Store, path: Path, attempt_count: int = 10) -> StoreContent:
     """Copy one verified point in the store's history to `path`. Coordinators can keep running."""
-    entries = await _read_entries(store)
-    if HEAD_KEY not in entries or (head := decode_head(entries[HEAD_KEY])).is_restoring:
-        raise StoreFormatError("The store is empty or partly restored. No backup was written.")
+    loop, caller, records = asyncio.get_running_loop(), asyncio.current_task(), dict[str, bytes]()
+    pages = store.iterate_range("", get_prefix_stop(""), BLOB_PAGE_SIZE)
+
+    async def read_page() -> list[tuple[str, bytes]]:
+        page = await anext(pages, [])
+        if caller and caller.cancelling():  # the thread outlives it, and `pages` may end early
+            raise asyncio.CancelledError
+        return page
+
+    def copy_entries(archive: zipfile.ZipFile) -> Iterator[tuple[str, bytes]]:
+        future = asyncio.run_coroutine_threadsafe(read_page(), loop)
+        while page := future.result():
+            future = asyncio.run_coroutine_threadsafe(read_page(), loop)
+            for key, value in page:
+                if not key.startswith(EXCHANGE_LOG_PREFIX):
+                    archive.writestr(key + _MEMBER_SUFFIX, value)
+                    yield key, value
+
+    def write_archive(file: BinaryIO) -> None:
+        with zipfile.ZipFile(file, "w") as archive:
+            others, blob_errors = scan_entries(copy_entries(archive))
+        records.update(others)
+        _verify_store(records, blob_errors)
+        _check_replacement(path, decode_head(records[HEAD_KEY]), records)
+
     try:
-        verify_entries(entries)
-    except StoreCorruptionError as error:
-        remedy = ", or delete that job" if error.key.startswith(RESULT_PREFIX) else ""
-        raise StoreFormatError(
-            f"The store's {error.description}. No backup was written. Restore a backup{remedy}."
-        ) from error
-    _check_replacement(path, head, entries)
-    stream_atomically(path, partial(_write_archive, entries), 0o600)
-    if head.newer_node:
+        await asyncio.to_thread(stream_atomically, path, write_archive, 0o600)
+    except EtcdRejectionError:  # the leader of a full store has compacted the revision
+        if attempt_count == 1:
+            raise
+        return await write_backup(store, path, attempt_count - 1)
+    if newer_node := decode_head(records[HEAD_KEY]).newer_node:
         raise ConflictError(
             f"{path} is written, but it may lack jobs and commits: the store is older than the "
-            f"state that {head.newer_node} has seen. Keep the earlier backups."
+            f"state that {newer_node} has seen. Keep the earlier backups."
         )
-    return _count_content(entries)
+    return _count_content(records)
 
 
-def read_backup(path: Path) -> dict[str, bytes]:
+def read_backup(path: Path) -> Archive:
     """Return the entries of a backup, after verifying it as a whole."""
     try:
-        entries = _read_archive(path)
+        entries = Archive(path)
+        if not entries.is_directory_intact:
+            raise zipfile.BadZipFile("its directory does not match its entries")
         # Before format 4, a backup copied damaged results too. Each fails only its own reads.
         is_unverified = HEAD_KEY in entries and decode_head(entries[HEAD_KEY]).format_version < 4
         verify_entries(entries, allow_damaged_results=is_unverified)
@@ -117,19 +174,22 @@ async def restore_backup(
             f"A restore would delete the store's datasets ({existing.dataset_count}) and jobs "
             f"({existing.job_count}). Back it up, then repeat the restore with --overwrite."
         )
-    values = dict(entries)
-    head = _create_restored_head(decode_head(values.pop(HEAD_KEY)), current)
-    if store.has_write_limit and (split_values := _split_large_records(values)):
+    head = _create_restored_head(decode_head(entries[HEAD_KEY]), current)
+    sizes = [len(value) for key, value in entries.items() if key != HEAD_KEY]
+    values: Iterable[tuple[str, bytes]] = (x for x in entries.items() if x[0] != HEAD_KEY)
+    if store.has_write_limit and max(sizes, default=0) > MAXIMUM_WRITE_BYTES:
         # Otherwise the format stays, so that the release that wrote the backup can lead again.
-        values, head = values | split_values, replace(head, format_version=STORE_FORMAT_VERSION)
-    await store.check_capacity(sum(map(_bound_stored_bytes, values.values())))
+        head = replace(head, format_version=STORE_FORMAT_VERSION)
+        values = list(_split_large_records(values))
+        sizes = [len(value) for _, value in values]
+    await store.check_capacity(sum(map(_bound_stored_bytes, sizes)))
     damaged_keys = [x for x in keys if not (HEAD_KEY.startswith(x) or x.startswith(ALL_PREFIXES))]
     await _write_head(store, replace(head, is_restoring=True), (*ALL_PREFIXES, *damaged_keys))
     try:
-        for group in group_entries(values.items()):
+        for group in group_entries(values):
             await store.write(store.leadership_number, group)
         await _write_head(store, head)
-    except StoreError as error:
+    except (StoreError, zipfile.BadZipFile) as error:
         raise StoreFormatError(
             "The store is partly restored: its former content is deleted, and no coordinator "
             f"serves it until the restore is repeated. The last write failed: {error}"
@@ -148,26 +208,23 @@ async def accept_current_content(store: Store) -> StoreContent:
     )
 
 
-async def _read_entries(store: Store, attempt_count: int = 10) -> dict[str, bytes]:
+def _verify_store(records: Mapping[str, bytes], blob_errors: BlobErrors) -> None:
+    if HEAD_KEY not in records or decode_head(records[HEAD_KEY]).is_restoring:
+        raise StoreFormatError("The store is empty or partly restored. No backup was written.")
     try:
-        pages = store.iterate_range("", get_prefix_stop(""), BLOB_PAGE_SIZE)
-        return {
-            key: value
-            async for page in pages
-            for key, value in page
-            if not key.startswith(EXCHANGE_LOG_PREFIX)
-        }
-    except EtcdRejectionError:  # the leader of a full store has compacted the revision
-        if attempt_count == 1:
-            raise
-    return await _read_entries(store, attempt_count - 1)
+        verify_references(records, blob_errors)
+    except StoreCorruptionError as error:
+        remedy = ", or delete that job" if error.key.startswith(RESULT_PREFIX) else ""
+        raise StoreFormatError(
+            f"The store's {error.description}. No backup was written. Restore a backup{remedy}."
+        ) from error
 
 
 def _check_replacement(path: Path, head: Head, entries: Mapping[str, bytes]) -> None:
     """Raise `ConflictError` if `path` is a backup with writes that the store of `head` lacks."""
     try:
-        previous = decode_head(_read_archive(path, HEAD_KEY)[HEAD_KEY])
-    except (FileNotFoundError, zipfile.BadZipFile, StoreCorruptionError):
+        previous = decode_head(Archive(path)[HEAD_KEY])
+    except (FileNotFoundError, KeyError, zipfile.BadZipFile, StoreCorruptionError):
         return  # no restore could use it
     terms = decode_records(select_entries(entries, LEADERSHIP_PREFIX), int)
     last_revisions = {key.removeprefix(LEADERSHIP_PREFIX): terms[key] for key in terms}
@@ -179,43 +236,28 @@ def _check_replacement(path: Path, head: Head, entries: Mapping[str, bytes]) -> 
         )
 
 
-def _write_archive(entries: Mapping[str, bytes], file: BinaryIO) -> None:
-    with zipfile.ZipFile(file, "w") as archive:
-        for key, value in entries.items():
-            archive.writestr(key + _MEMBER_SUFFIX, value)
+@contextmanager
+def _convert_archive_errors() -> Iterator[None]:
+    try:
+        yield
+    except MemoryError:
+        raise
+    except Exception as error:  # a damaged field selects any decompressor, with its own errors
+        raise zipfile.BadZipFile(str(error)) from error
 
 
-def _read_archive(path: Path, key: str | None = None) -> dict[str, bytes]:
-    """Return all entries, or that of `key`. Raise `BadZipFile` for any damage."""
-    with path.open("rb") as file:
-        try:
-            archive = zipfile.ZipFile(file)
-            if key is not None:
-                return {key: archive.read(key + _MEMBER_SUFFIX)}
-            members = archive.infolist()
-            sizes = (_LOCAL_HEADER_BYTES + len(x.filename) + x.compress_size for x in members)
-            if sum(sizes) != archive.start_dir:
-                raise zipfile.BadZipFile("its directory does not match its entries")
-            return {x.filename.removesuffix(_MEMBER_SUFFIX): archive.read(x) for x in members}
-        except MemoryError:
-            raise
-        except Exception as error:  # a damaged field selects any decompressor, with its own errors
-            raise zipfile.BadZipFile(str(error)) from error
+def _split_large_records(entries: Iterable[tuple[str, bytes]]) -> Iterator[tuple[str, bytes]]:
+    """Replace the records of formats 1 to 3 that exceed one write."""
+    for key, value in entries:
+        is_large = len(value) > MAXIMUM_WRITE_BYTES
+        record, blobs = encode_record(key, value) if is_large else (value, {})
+        yield key, record
+        yield from split_blobs(blobs)
 
 
-def _split_large_records(values: Mapping[str, bytes]) -> dict[str, bytes]:
-    """Return the entries that replace the records of formats 1 to 3 that exceed one write."""
-    entries = {}
-    for key, value in values.items():
-        if len(value) > MAXIMUM_WRITE_BYTES:
-            entries[key], blobs = encode_record(key, value)
-            entries.update(split_blobs(blobs))
-    return entries
-
-
-def _bound_stored_bytes(value: bytes) -> int:
+def _bound_stored_bytes(value_bytes: int) -> int:
     """Return the most that an entry takes. A page is half full, and a leaf has two entries."""
-    byte_count = len(value) + _ENTRY_OVERHEAD_BYTES
+    byte_count = value_bytes + _ENTRY_OVERHEAD_BYTES
     return byte_count + min(byte_count, _PAGE_BYTES // 2)
 
 

@@ -78,7 +78,7 @@ def is_overflow_key(key: str) -> bool:
 def index_overflow_prefixes(keys: Iterable[str]) -> dict[str, str]:
     """Return the prefix of each overflow blob among `keys`, by the key of its record."""
     return {
-        key.partition(_OVERFLOW_SEPARATOR)[0]: _get_blob_prefix(key)
+        key.partition(_OVERFLOW_SEPARATOR)[0]: get_blob_prefix(key)
         for key in filter(is_overflow_key, keys)
     }
 
@@ -91,7 +91,7 @@ def split_blobs(blobs: Mapping[str, bytes]) -> Iterator[tuple[str, bytes]]:
 
 def decompress_blobs(chunks: Iterable[tuple[str, bytes]]) -> Iterator[tuple[str, bytes]]:
     """Yield the prefix and the verified content of each blob. `chunks` are in key order."""
-    for prefix, blob in groupby(chunks, key=lambda chunk: _get_blob_prefix(chunk[0])):
+    for prefix, blob in groupby(chunks, key=lambda chunk: get_blob_prefix(chunk[0])):
         # Unlike a stream, `decompress` skips the checksum of a frame whose stated size is 0.
         stream = zstandard.ZstdDecompressor().decompressobj()
         try:
@@ -103,7 +103,7 @@ def decompress_blobs(chunks: Iterable[tuple[str, bytes]]) -> Iterator[tuple[str,
         yield prefix, content
 
 
-def _get_blob_prefix(key: str) -> str:
+def get_blob_prefix(key: str) -> str:
     return key.rpartition("/")[0] + "/"
 
 

@@ -18,6 +18,7 @@ _SCRATCH_KEY = b"fewround/scratch"
 _USABLE_SHARE = 0.85
 _DEFRAGMENTATION_SHARE = 0.92  # the quota applies to the file, whose free pages etcd reuses
 _MAINTENANCE_INTERVAL_SECONDS = 300  # also the least time for which a backup's revision stays
+_BACKUP_BYTES_PER_SECOND = 4 * 2**20  # the interval also lets so slow a backup finish
 _DEFRAGMENTATION_TIMEOUT_SECONDS = 300
 _STATUS_TIMEOUT_SECONDS = 2
 
@@ -70,7 +71,9 @@ class EtcdSpace:
         while True:
             try:
                 revision = await self._read_revision()
-                await asyncio.sleep(_MAINTENANCE_INTERVAL_SECONDS)
+                status = await self._gateway.call_method("maintenance/status")
+                backup_seconds = int(status["dbSizeInUse"]) // _BACKUP_BYTES_PER_SECOND
+                await asyncio.sleep(max(_MAINTENANCE_INTERVAL_SECONDS, backup_seconds))
                 await self._compact_history(revision)
                 await self._defragment_members(minimum_free_share=0.05)
             except StoreError as error:

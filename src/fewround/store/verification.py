@@ -1,10 +1,11 @@
 """Verification of a whole store: every checksum, and every reference between entries. No I/O."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import groupby
 from typing import Any
 
 from fewround.protocol.api import FINAL_STATES, JobStatus
-from fewround.store.entries import decode_head, decode_records, decompress_blobs
+from fewround.store.entries import decode_head, decode_records, decompress_blobs, get_blob_prefix
 from fewround.store.interface import StoreCorruptionError
 from fewround.store.records import (
     ALL_PREFIXES,
@@ -30,9 +31,34 @@ from fewround.store.records import (
     format_sequence_key,
 )
 
+BlobErrors = dict[str, StoreCorruptionError | None]  # by prefix; None for an intact blob
+
 
 def verify_entries(entries: Mapping[str, bytes], *, allow_damaged_results: bool = False) -> None:
     """Raise `StoreFormatError` unless `entries`, in key order, are a complete and intact store."""
+    records, blob_errors = scan_entries(entries.items())
+    if allow_damaged_results:
+        blob_errors |= {prefix: None for prefix in blob_errors if prefix.startswith(RESULT_PREFIX)}
+    verify_references(records, blob_errors)
+
+
+def scan_entries(entries: Iterable[tuple[str, bytes]]) -> tuple[dict[str, bytes], BlobErrors]:
+    """Return the entries that are no blobs, and the outcome for each blob. No blob is kept."""
+    others, blob_errors = dict[str, bytes](), BlobErrors()
+    for prefix, group in groupby(entries, key=lambda entry: get_blob_prefix(entry[0])):
+        if not prefix.startswith(BLOB_PREFIXES):
+            others.update(group)
+            continue
+        chunks, blob_errors[prefix] = list(group), None
+        try:
+            list(decompress_blobs(chunks))
+        except StoreCorruptionError as error:
+            blob_errors[prefix] = error
+    return others, blob_errors
+
+
+def verify_references(entries: Mapping[str, bytes], blob_errors: BlobErrors) -> None:
+    """Raise `StoreFormatError` unless the result of `scan_entries` is that of an intact store."""
     if HEAD_KEY not in entries:
         raise StoreCorruptionError(HEAD_KEY, "it is missing")
     ignored_prefixes = EXCHANGE_LOG_PREFIX, *decode_head(entries[HEAD_KEY]).staged_prefixes
@@ -51,10 +77,9 @@ def verify_entries(entries: Mapping[str, bytes], *, allow_damaged_results: bool 
         dataset = datasets.get(key.split("/")[1])
         if not (dataset and all(item.snapshot in dataset.snapshots for item in deliveries)):
             raise StoreCorruptionError(key, "its snapshot is missing")
-    unverified = select_entries(entries, RESULT_PREFIX) if allow_damaged_results else {}
-    chunks = [x for x in select_entries(entries, *BLOB_PREFIXES).items() if x[0] not in unverified]
-    found = {prefix for prefix, _ in decompress_blobs(chunks)}
-    found |= {key[: key.rindex("/") + 1] for key in unverified}
+    found = {prefix for prefix in blob_errors if not prefix.startswith(ignored_prefixes)}
+    for error in filter(None, map(blob_errors.get, sorted(found))):
+        raise error
     expected = {x for dataset in datasets.values() for x in _list_dataset_blobs(dataset)}
     expected |= {x for job in records[JOB_PREFIX].values() for x in _list_job_blobs(job)}
     results = records[MODEL_RESULT_PREFIX].values()
