@@ -106,6 +106,10 @@ Expected failures that now pass:
   so skipping it would have excused a leader that served an old store for a while. That test has its former list again, and passes.
 - `test_most_workers_confirm_the_store_after_all_have_stopped_one_at_a_time` lost its xfail mark. It now includes the leader's stop, and requires that exactly the majorities confirm. The random histories have 40 more seeds with such stops.
 - `test_write_to_a_shared_dataset_needs_a_worker` and `test_change_of_workers_is_counted_within_a_minute_while_a_job_stays_open` lost their xfail marks. Their assertions are the same.
+- `test_earlier_column_names_outlast_the_log_and_the_state` lost its xfail mark. It now gives the scanner the mappings as a leader does, and reads the rows too. The overwrite without counts of
+  `test_a_truncated_manifest_list_without_totals_is_refused` lost its mark. Four tests copy the result of `read_backup` to a `dict`, since it is now read on demand.
+- `store/test_old_etcd_disk.py` (*fault*, new in this release) waited for the third member to serve, which it often never does. The manual's recovery had the same mistake. Both now use `force-new-cluster`, and the test covers both states of that member.
+  The refusal to lead is tested with two separate members. Nobody else has checked this change.
 - `run_leader` of `support/leaders.py` waits for the first quorum's write. That write could take the lock that `test_cancelled_job_names_exactly_the_commit_that_it_made` watches, which failed once.
 - `support/leaders.py` and `benchmarks/emulated_workers.py` register with a revision, because a worker without one confirms no store.
 - `coordinator/models/test_decisions.py`: the test of the default bound is deleted with that bound. The test of expiry also requires the later held results, and allows for them in its count.

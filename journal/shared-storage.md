@@ -106,4 +106,16 @@ at least the files that the snapshot's summary counts. Without those optional to
 A wrong guess: `omit_defaults` was expected to drop a new last field of `Source`. It does not for an `array_like` struct, so every saved key changed, and each
 shared dataset would have had uncommitted changes after the upgrade. `tests/compatibility/test_shared_sources.py` found that.
 
-Delete files from Spark or Trino, and a real S3, remain untested.
+## Real writers
+
+These were compared once, value by value, with what the writer reads back. The programs ran in an environment of their own, and no file of theirs is in the repository.
+
+| Writer | Files | Outcome |
+|---|---|---|
+| DuckDB 2.0, through a minimal REST catalog | Four Iceberg tables of 300,000 rows, after two deletions and an update: position deletes and deletion vectors, with and without partitions | Equal |
+| ClickHouse, as chDB 4.4 | Three such tables, of formats 2 and 3 | Equal |
+| Spark 4.3 | 36 files with dates and times from the year 1 to 9999, and three sizes of decimals: three timestamp types, both calendars, both decimal formats, and three zones | 30 are equal. In the six with the legacy calendar and Amsterdam's zone, times before 1900 differ by 122 s, which is the difference between two editions of that zone's local mean time. The last second of 1899 differs by 20 minutes |
+| Spark 4.3 | A table with `CHAR`, collations and intervals | The footer of an `INSERT` has the collations and intervals, but no `CHAR`. The manual now says to declare it |
+| Hive 2.3's writer, inside Spark | Three such files | The footer has no key. Dates before 1582 are 2 to 10 days off, and times are in UTC without a zone. The manual now says so |
+
+Hive 3 and 4, Trino, Iceberg's delete files from Spark, and a real S3 remain untested.

@@ -111,6 +111,7 @@ class _TableResolver:
         self._blocks = TableBlocks(parent, request.remove, disks)
         self._obstacles = [*self._copies.obstacles, *self._check_unknown_logs()]
         self._records: dict[str, TableRecord] = {}
+        self._mappings = dict(dataset.table_state.mappings)
         # Signs of a later version than the chosen one. A change with --expect-rows overrules them.
         self._doubts: list[Obstacle] = []
 
@@ -136,7 +137,8 @@ class _TableResolver:
             removals=tuple(changes.removals),
             reinstate=("*",) if self._has_statement() else (),
         )
-        state = TableState(tables=self._records, superseded=self._copies.list_superseded())
+        superseded = self._copies.list_superseded()
+        state = TableState(tables=self._records, superseded=superseded, mappings=self._mappings)
         return Resolution(delivery, obstacles, state, changes.block_tables)
 
     def _has_statement(self) -> bool:
@@ -208,6 +210,8 @@ class _TableResolver:
         log = max((logs[worker] for worker in sources), key=_get_precedence)
         log = replace(log, unlisted_count=max(logs[worker].unlisted_count for worker in sources))
         self._records[table.name] = self._create_record(table, log)
+        if mappings := (*self._mappings.get(log.table_id, ()), *log.mappings):
+            self._mappings[log.table_id] = tuple(dict.fromkeys(mappings))
 
     def _list_versions(self, table: Table) -> dict[str, TableFiles]:
         """Return by worker the files of each current copy, as of the stated version."""

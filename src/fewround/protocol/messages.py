@@ -87,6 +87,7 @@ class Scan(_Message, frozen=True):
     table_version: int | None = None  # of a Delta table, whose files the reply must have too
     known_groups: tuple[FileGroup, ...] = ()  # of the worker's files, from before this connection
     is_commit: bool = False  # a task that hashes the new files will probably follow
+    table_mappings: dict[str, tuple[bytes, ...]] = {}  # the dataset's `TableState.mappings`
 
 
 class Task(_Message, frozen=True):

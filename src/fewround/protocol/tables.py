@@ -54,6 +54,7 @@ class TableLog(Struct, frozen=True, kw_only=True, omit_defaults=True):
     dropped_columns: tuple[str, ...] = ()  # those of live files that the table's schema lacks
     # The last that `trim_history` has removed. They only reveal a log that joins two histories.
     trimmed_checksums: tuple[int, ...] = ()
+    mappings: tuple[bytes, ...] = ()  # with `has_views`, its versions' encoded column mappings
 
     @property
     def content_revision(self) -> Revision:
@@ -102,7 +103,8 @@ class TableLog(Struct, frozen=True, kw_only=True, omit_defaults=True):
         trimmed = (self.trimmed_checksums + self.checksums[:-version_count])[
             -_TRIMMED_CHECKSUM_COUNT:
         ]
-        return replace(self, checksums=self.checksums[-version_count:], trimmed_checksums=trimmed)
+        checksums = self.checksums[-version_count:]
+        return replace(self, checksums=checksums, trimmed_checksums=trimmed, mappings=())
 
 
 class TableRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -118,6 +120,8 @@ class TableState(Struct, frozen=True, kw_only=True, omit_defaults=True):
     tables: dict[str, TableRecord] = {}  # by name, which is the table's id unless a user gave one
     # The latest copies that --table or --remove-table has set aside, which are only holders.
     superseded: tuple[TableLog, ...] = ()
+    # By table id, the `TableLog.mappings` of all commits. Earlier snapshots outlast the log.
+    mappings: dict[str, tuple[bytes, ...]] = {}
 
     def find_table(self, workers: Iterable[str]) -> str:
         """Return the name of the table of which one of `workers` had a copy, or else ""."""

@@ -50,6 +50,8 @@ class InventoryService:
     async def answer_scan(self, scan: Scan) -> ScanReply:
         request_sequence = next(self._sequence)
         state = self._states[scan.dataset]
+        if scan.table_mappings:
+            self._scanner.set_table_mappings(scan.dataset, scan.table_mappings)
         async with state.lock:
             while state.sequence < request_sequence:
                 if state.scan is None or state.scan.done():

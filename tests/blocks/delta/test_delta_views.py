@@ -176,12 +176,12 @@ def test_mapped_partitions_are_read_beside_a_type_that_deltalake_lacks(data):
     assert (read_live_values(data), read_live_values(data, "part")) == ([10, 11, 12, 13], [7] * 4)
 
 
-def expire_log(data):
-    """Leave only a checkpoint, whose removals are within `delta.deletedFileRetentionDuration`."""
+def expire_log(data, age_days=0):
+    """Leave only a checkpoint. It has the removals within `delta.deletedFileRetentionDuration`."""
     for path in data.directory.glob("_delta_log/*.json"):
         actions = read_actions(path)
         for removal in (action["remove"] for action in actions if "remove" in action):
-            removal["deletionTimestamp"] = time.time_ns() // 10**6
+            removal["deletionTimestamp"] = time.time_ns() // 10**6 - age_days * 86_400_000
         write_actions(path, actions)
     append_actions(data, {"commitInfo": {}})
     DeltaTable(data.directory).create_checkpoint()
@@ -199,6 +199,17 @@ def test_a_checkpoint_serves_earlier_vectors_without_the_state(data, storage_typ
     assert forget_state(data).read_values(file, "x") == [11, 12, 13]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the state directory has it")
+def test_an_earlier_vector_outlasts_its_retention_and_the_state(data):
+    editor, action = create_table(data)
+    editor.delete_rows(action, [0])
+    (file,) = list_live_files(data)
+    editor.delete_rows(editor.list_live_actions()[0], [0, 1])
+    expire_log(data, age_days=8)
+    files = forget_state(data).scanner.scan_dataset(DATASET).files
+    assert file.block_id in {x.block_id for x in files}
+
+
 def test_a_checkpoint_serves_a_removed_file_with_a_random_prefix_without_the_state(data):
     _, action = create_table(data, configuration={}, partition_by=["part"])
     (data.directory / "part=7").rename(data.directory / "Xq")
@@ -210,15 +221,16 @@ def test_a_checkpoint_serves_a_removed_file_with_a_random_prefix_without_the_sta
     assert forget_state(data).read_values(file, "x") == [10, 11, 12, 13]
 
 
-@pytest.mark.xfail(strict=True, reason="only the state directory has the earlier column names")
 def test_earlier_column_names_outlast_the_log_and_the_state(data):
     editor, _ = create_table(data, configuration={"delta.columnMapping.mode": "name"})
     (file,) = list_live_files(data)
+    log = data.scanner.scan_dataset(DATASET).table_log
     editor.rename_columns({"x": "z"})
     expire_log(data)
-    assert file.block_id in {
-        x.block_id for x in forget_state(data).scanner.scan_dataset(DATASET).files
-    }
+    data = forget_state(data)
+    data.scanner.scan_dataset(DATASET)  # as at the worker's start, before it has a leader
+    data.scanner.set_table_mappings(DATASET, {log.table_id: log.mappings})
+    assert data.read_values(file, "x") == read_live_values(data, "z") == [10, 11, 12, 13]
 
 
 def test_bitmaps_of_superseded_vectors_do_not_accumulate(data):

@@ -130,3 +130,23 @@ def test_text_partitions_that_differ_only_in_padding_are_two_levels(cluster):
         read_delta_rows(edit_local_table(directory).table).to_pandas().groupby("code").age.mean()
     )
     assert fit.predict(means.index.to_frame()).tolist() == pytest.approx(means.tolist())
+
+
+def test_snapshot_with_earlier_column_names_outlasts_the_log_and_the_state(cluster):
+    editor = create_table(cluster, "expired")
+    rows = read_delta_rows(editor.table)
+    editor.rename_columns({"age": "month", "month": "age"})
+    copy_table(cluster, "expired")
+    cluster.client.commit_dataset("expired")
+    editor.append_version({"commitInfo": {}})
+    editor.table.update_incremental()
+    editor.table.create_checkpoint()
+    copy_table(cluster, "expired")
+    for worker in cluster.worker_names:
+        cluster.kill(worker)
+        shutil.rmtree(cluster.get_node(worker).state_directory)
+        for path in sorted((cluster.data_root / worker).glob("expired/_delta_log/*.json"))[:-1]:
+            path.unlink()
+    cluster.restart("coordinator-1")
+    cluster.recover()
+    check_fit(cluster, "expired", rows, snapshot="first", delay_timeout=30)

@@ -19,6 +19,7 @@ from urllib.parse import unquote
 import msgspec
 import pyarrow as pa
 import xxhash
+import zstandard
 
 from fewround.blocks.checksums import Signature, get_signature
 from fewround.blocks.delta.deletion_vectors import describe_delta_vector
@@ -79,6 +80,7 @@ class DeltaLog:
     deletions: Mapping[str, Sequence[Deletion]] = field(default_factory=dict)  # all, oldest first
     # Each column mapping of the versions, ending with the latest. None stands for none.
     mappings: Sequence[TableMetadata | None] = (None,)
+    committed_mappings: tuple[bytes, ...] = ()  # those of the store that `mappings` includes
     column_names: frozenset[str] = frozenset()  # in lowercase, since Delta ignores their case
     decimal_partitions: tuple[tuple[str, str], ...] = ()  # as in `Inventory`
     problem: str = ""
@@ -129,6 +131,22 @@ def compute_view_key(deletion: Deletion | None, mapping: TableMetadata | None) -
 @lru_cache(64)
 def _compute_mapping_digest(metadata: TableMetadata) -> str:
     return create_table_schema("", metadata).compute_key()
+
+
+def add_committed_mappings(log: DeltaLog, committed: tuple[bytes, ...]) -> DeltaLog:
+    """Return `log` with the mappings of `committed`, which its expired versions may have had."""
+    if committed == log.committed_mappings:
+        return log
+    earlier = (
+        msgspec.msgpack.decode(zstandard.decompress(x), type=TableMetadata) for x in committed
+    )
+    history = [*earlier, *(mapping or TableMetadata() for mapping in log.mappings)]
+    return replace(log, mappings=_list_mappings(history[::-1]), committed_mappings=committed)
+
+
+def _encode_mapping(mapping: TableMetadata | None) -> bytes:
+    content = zstandard.compress(msgspec.msgpack.encode(mapping or TableMetadata()))
+    return bytes(memoryview(content))  # the copy has no spare capacity
 
 
 def read_delta_log(
@@ -316,6 +334,9 @@ def _read_version(
     changes = sorted(history.changed_versions.items())
     fields = json.loads(metadata.schema_string)["fields"]
     mappings = _list_mappings([metadata, *history.all_metadata])
+    has_views = bool(any(mappings) or history.deletion_vectors) or any(
+        file.deletion for file in live_files.values()
+    )
     log = DeltaLog(
         TableLog(
             table_id=str(table.metadata().id),
@@ -328,8 +349,8 @@ def _read_version(
             origin_checksum=changes[0][1] if changes and history.is_complete else 0,
             restore_version=history.restore_version,
             is_written=history.is_written,
-            has_views=bool(any(mappings) or history.deletion_vectors)
-            or any(file.deletion for file in live_files.values()),
+            has_views=has_views,
+            mappings=tuple(map(_encode_mapping, mappings)) if has_views else (),
         ),
         metadata,
         live_files,

@@ -2,6 +2,7 @@
 
 import dataclasses
 import threading
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -10,7 +11,7 @@ import msgspec
 from msgspec.structs import force_setattr, replace
 
 from fewround.blocks.checksums import Signature
-from fewround.blocks.delta.delta_log import DeltaLog, read_delta_log
+from fewround.blocks.delta.delta_log import DeltaLog, add_committed_mappings, read_delta_log
 from fewround.blocks.records import BlockFile
 from fewround.blocks.scanning.delta_views import apply_views, read_vector_signatures
 from fewround.blocks.scanning.directories import Listing, list_files
@@ -38,6 +39,7 @@ class _DatasetState:
     is_outdated: bool = True  # whether `records` have changed since `inventory` was made
     listing: Listing = field(default_factory=Listing)  # the last one, without its files
     log: DeltaLog | None = None  # of the last scan
+    table_mappings: Mapping[str, tuple[bytes, ...]] = field(default_factory=dict)  # by table id
     inventory: Inventory = field(default_factory=Inventory)
     files_by_block: dict[str, list[BlockFile]] = field(default_factory=dict)
     # By block identity and checksums, which tell the pieces of a block apart.
@@ -74,6 +76,8 @@ class Scanner:
             previous, signatures = state.records or self._load_records(dataset), state.signatures
             # The log is read first, so that its files exist in the walk.
             log = read_delta_log(directory, state.log, state.record_step)
+            if log and log.table:
+                log = add_committed_mappings(log, state.table_mappings.get(log.table.table_id, ()))
             if is_log_changed := log is not state.log or previous is not state.records:
                 signatures = {
                     path: record.signature
@@ -115,6 +119,10 @@ class Scanner:
                 state.inventory = inventory
                 self.generation += 1
             return state.inventory
+
+    def set_table_mappings(self, dataset: str, mappings: Mapping[str, tuple[bytes, ...]]) -> None:
+        """Have later scans serve the column mappings that the store has, by table id."""
+        self._get_state(dataset).table_mappings = mappings
 
     def list_version_files(self, dataset: str, version: int) -> TableFiles:
         """Return the files of a Delta table's `version`, as of the last scan."""

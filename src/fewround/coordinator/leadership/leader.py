@@ -492,6 +492,9 @@ class Leader:
 
     def _send_message(self, worker: str, message: CoordinatorMessage) -> int:
         if isinstance(message, Scan):
+            dataset = self.repository.datasets.get(message.dataset)
+            if dataset and dataset.table_state.mappings and not dataset.shared:
+                message = replace(message, table_mappings=dataset.table_state.mappings)
             leader_state = self._update_leader_state()
             if leader_state and worker in self._outdated_workers:
                 del self._outdated_workers[worker]
