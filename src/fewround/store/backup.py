@@ -104,7 +104,7 @@ async def write_backup(store: Store, path: Path, attempt_count: int = 10) -> Sto
     pages = store.iterate_range("", get_prefix_stop(""), BLOB_PAGE_SIZE)
 
     async def read_page() -> list[tuple[str, bytes]]:
-        page = await anext(pages, [])
+        page: list[tuple[str, bytes]] = await anext(pages, [])
         if caller and caller.cancelling():  # the thread outlives it, and `pages` may end early
             raise asyncio.CancelledError
         return page
