@@ -7,6 +7,7 @@ import random
 import shutil
 import tracemalloc
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -18,6 +19,7 @@ from fewround.coordinator.commits.transaction import commit_dataset
 from fewround.protocol.api import CommitRequest, DatasetCreation
 from fewround.protocol.datasets import Inventory
 from fewround.store.backup import read_backup, restore_backup, write_backup
+from fewround.store.etcd import EtcdStore
 from fewround.store.factory import open_store
 from fewround.store.interface import StoreFormatError, StoreFullError
 from fewround.store.sqlite import SqliteStore
@@ -287,3 +289,19 @@ async def test_backup_and_restore_do_not_hold_all_results_in_memory(tmp_path):
         finally:
             tracemalloc.stop()
     assert peak_bytes < path.stat().st_size / 2
+
+
+@run_in_event_loop
+async def test_restore_makes_small_writes_to_etcd(tmp_path, empty_etcd):
+    """A member keeps thousands of them in memory."""
+    source, target = SqliteStore(tmp_path / "state"), EtcdStore(empty_etcd.endpoints)
+    async with open_repository(source) as repository:
+        for index in range(12):
+            await repository.finish_job(create_status(f"job-{index}"), RESULT[:100_000])
+        await write_backup(source, path := tmp_path / "backup.zip")
+    target.write = AsyncMock(wraps=target.write)
+    await target.acquire_leadership("restore")
+    await restore_backup(target, read_backup(path), overwrite=False)
+    await target.close()
+    sizes = [sum(map(len, call.args[1].values())) for call in target.write.call_args_list]
+    assert sum(sizes) > 1_200_000 and max(sizes) <= 2**18

@@ -65,6 +65,7 @@ from fewround.store.verification import (
 _LOCAL_HEADER_BYTES = 30  # of a ZIP member, without its name
 _ENTRY_OVERHEAD_BYTES = 256  # its key, and the database's own fields
 _PAGE_BYTES = 4096
+_ETCD_WRITE_BYTES = 2**18  # a member's memory is twice the size of its last 6,000 writes
 _MEMBER_SUFFIX = ".entry"  # a ZIP member whose name ends with a slash is a directory
 
 
@@ -186,7 +187,8 @@ async def restore_backup(
     damaged_keys = [x for x in keys if not (HEAD_KEY.startswith(x) or x.startswith(ALL_PREFIXES))]
     await _write_head(store, replace(head, is_restoring=True), (*ALL_PREFIXES, *damaged_keys))
     try:
-        for group in group_entries(values):
+        unused_bytes = MAXIMUM_WRITE_BYTES - _ETCD_WRITE_BYTES if store.has_write_limit else 0
+        for group in filter(None, group_entries(values, unused_bytes)):
             await store.write(store.leadership_number, group)
         await _write_head(store, head)
     except (StoreError, zipfile.BadZipFile) as error:
