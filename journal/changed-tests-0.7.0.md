@@ -110,6 +110,8 @@ Expected failures that now pass:
   `test_a_truncated_manifest_list_without_totals_is_refused` lost its mark. Four tests copy the result of `read_backup` to a `dict`, since it is now read on demand.
 - `store/test_old_etcd_disk.py` (*fault*, new in this release) waited for the third member to serve, which it often never does. The manual's recovery had the same mistake. Both now use `force-new-cluster`, and the test covers both states of that member.
   The refusal to lead is tested with two separate members. Nobody else has checked this change.
+- `test_a_limited_administrator_learns_no_name` expected a used name to be accepted. It now requires one answer for a used and an unused name. In `test_no_field_of_a_model_or_a_run_reaches_another_dataset`,
+  the new model's name has the dataset's prefix, and so has the name that must give the conflict. Nobody else has checked these changes.
 - `run_leader` of `support/leaders.py` waits for the first quorum's write. That write could take the lock that `test_cancelled_job_names_exactly_the_commit_that_it_made` watches, which failed once.
 - `support/leaders.py` and `benchmarks/emulated_workers.py` register with a revision, because a worker without one confirms no store.
 - `coordinator/models/test_decisions.py`: the test of the default bound is deleted with that bound. The test of expiry also requires the later held results, and allows for them in its count.

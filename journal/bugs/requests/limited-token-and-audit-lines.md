@@ -4,5 +4,7 @@
 - **Showed:** Registering a model gave 409 for a used name and 403 for an unused one. The status listed all workers.
 - **Cause:** The name was checked before the role, the workers were not filtered, and the log discarded what it could not write.
 - **Fix:** The role is checked first, and the status omits workers that are members only of other datasets. The log's thread waits for space, with up to 10,000 lines in its queue.
-- **Cost:** A limited token with the role `administer` still learns that a name is in use: it may take any unused name, and all datasets have one namespace. If the name is free, the request must succeed, and otherwise the name cannot address two models. Requiring the dataset's name as a prefix would refuse the models that such tokens register today, and a namespace for each dataset changes every route of models; neither was built. Lines in the queue end with the process.
-- **Test:** `test_a_token_that_cannot_register_a_model_learns_no_name`, `test_log_lines_wait_for_a_full_disk`.
+  With the role `administer`, the token could take any unused name, so a refusal had to reveal a used one. Its new models must now be named `DATASET.NAME`, and any other name gets one answer.
+  A namespace for each dataset would refuse nothing, but changes every route, record and output directory of models. It was not built.
+- **Cost:** A script that registers other names with such a token must change. If an unlimited administrator gives one dataset's model the prefix of another, that name is revealed. Lines in the queue end with the process.
+- **Test:** `test_a_token_that_cannot_register_a_model_learns_no_name`, `test_a_limited_administrator_learns_no_name`, `test_log_lines_wait_for_a_full_disk`.

@@ -161,7 +161,7 @@ def test_no_field_of_a_submission_reaches_another_dataset(world, kind):
 
 
 def test_no_field_of_a_model_or_a_run_reaches_another_dataset(world):
-    model, run = {"name": "new", "dataset": "motor", "model": MODEL}, {"snapshot": "latest"}
+    model, run = {"name": "motor.new", "dataset": "motor", "model": MODEL}, {"snapshot": "latest"}
     designs = [{"design_from": fit} for fit in (world.other.job_id, world.saved_fit)]
     components = {"models": {"first": world.other.job_id}}
     designs.append({"model": MODEL | components})
@@ -180,12 +180,14 @@ def test_no_field_of_a_model_or_a_run_reaches_another_dataset(world):
         ("POST", "/v1/runs", run | {"dataset": "motor", "models": ["unknown"]}),
     ]:
         assert_is_hidden(world, send_limited_request(world, method, path, body), str(body))
+    world.cluster.client.create_model("motor.misnamed", "secret", FORMULA)
     for path, body in [
-        ("/v1/models", model | {"name": "secret.a", "replace": True}),
+        ("/v1/models", model | {"name": "motor.misnamed", "replace": True}),
         ("/v1/runs", run | {"dataset": "motor", "request_id": world.other.run["run_id"]}),
     ]:
         status_code, text = send_limited_request(world, "POST", path, body)
         assert status_code == 409 and "in use for another dataset" in text
+    world.cluster.client.delete_model("motor.misnamed")
 
 
 def test_a_token_that_cannot_register_a_model_learns_no_name(world):
@@ -200,10 +202,19 @@ def test_a_token_that_cannot_register_a_model_learns_no_name(world):
     assert client.get_status()["workers"] == []  # its only worker is one of other datasets
 
 
-@pytest.mark.xfail(strict=True, reason="All datasets share the names of models.")
 def test_a_limited_administrator_learns_no_name(world):
-    body = {"name": world.other.get_name("a"), "dataset": "motor", "model": MODEL}
-    assert send_request(world.cluster, "/v1/models", body, token=TOKENS[0].token)[0] == 200
+    def register_model(name):
+        body = {"name": name, "dataset": "motor", "model": MODEL, "replace": True}
+        return send_limited_request(world, "POST", "/v1/models", body)
+
+    used, unused = map(register_model, ("secret.a", "secret.z"))
+    assert used[0] == 403 and "'motor.secret-a'" in used[1]
+    assert (unused[0], re.sub(r"(secret.)z", r"\1a", unused[1])) == used
+    assert register_model("motor.fleet.a")[0] == 403  # that of a dataset `motor.fleet`
+    world.cluster.client.create_model("earlier", "motor", FORMULA)
+    for name in ("motor.secret-a", "earlier"):
+        assert register_model(name)[0] == 200
+        world.cluster.client.delete_model(name)
 
 
 def test_a_listed_dataset_that_is_absent_reveals_no_other(world):

@@ -89,15 +89,25 @@ class DatasetLimit:
                 self._check_unused("request_id", run.run_id, run.request.dataset)
 
     def _check_model_settings(self, body: ModelCreation | ModelUpdate) -> None:
-        name = body.name if isinstance(body, ModelCreation) else ""
-        model = records.find_model(self._repository, name)
-        if model and not self._submitter.can_access(model.dataset):
-            self._submitter.check_role("administer", "Registering a model")  # as for an unused name
-            self._check_unused("name", name, model.dataset)
+        if isinstance(body, ModelCreation):
+            self._check_model_name(body.name, body.dataset)
         options = getattr(body, "model_options", None) or {}
         self._check_components(options.get("models"))
         if isinstance(body.design_from, str | SavedFit):
             self._check_fit(body.design_from)
+
+    def _check_model_name(self, name: str, dataset: str) -> None:
+        """A new name must begin with `dataset`, or its refusal would reveal another's model."""
+        model = records.find_model(self._repository, name)
+        if model and self._submitter.can_access(model.dataset):
+            return
+        self._submitter.check_role("administer", "Registering a model")
+        if name.rpartition(".")[0] != dataset:
+            example = f"{dataset}.{name.replace('.', '-')}"
+            action = f"register a model as {name!r}. Use DATASET.NAME, such as {example!r}"
+            raise create_limit_error(self._submitter, action)
+        if model:
+            self._check_unused("name", name, model.dataset)
 
     def _check_components(self, models: object) -> None:
         for job_id in list_component_jobs(models).values():
