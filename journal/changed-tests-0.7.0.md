@@ -67,6 +67,8 @@ A diluted delivery has no job of its own, and every delivery has its own rate ch
 - The three tests of compactions in `nights/test_undecided_deliveries.py` moved to `nights/test_diluted_deliveries.py`. They require the hold on the diluted delivery, but no history entry for it, since no job fits its snapshot.
 - In `refit/test_delivery_rates.py`, several removals and a changed `where` expected no figure. They now expect that of a real refit, or a null if the files are gone.
 
+Files that are divided by their claims are one part. So the test of two accepted nights in `refit/test_delivery_parts.py` puts some claim-free rows among the claims, and keeps its verdicts.
+
 Holds are no longer part of results:
 
 - `test_hold_outlives_the_history` no longer expects a `refused` entry in place of the expired holder, and still requires the hold. The test of expiry in

@@ -38,12 +38,20 @@ if they break the mean rate together, or if the spread has grown by more than th
 - No run has judged it, and a delivery that breaks a limit has replaced its files.
 
 Those rules could not tell a hidden fault from a correct night, so each delivery now has [a measured change of its own](delivery-rates.md) too.
-A [copy of held rows](bugs/nights/copy-ends-hold.md) and a [compaction before any run](bugs/nights/compaction-before-a-run.md) have their own rules. What remains:
+A [copy of held rows](bugs/nights/copy-ends-hold.md) and a [compaction before any run](bugs/nights/compaction-before-a-run.md) have their own rules, and so do [files that are sorted by their claims](bugs/nights/files-sorted-by-claims.md). What remains:
 
-- The first two nights of files that are sorted by their claims need an acceptance, with a strict xfail test. A claim-free file beside a file with the claims of both
-  is also what an export gives that has attached the claims to the wrong rows. The first fit's own files could show that this is usual, but one claim-free file among them would then
-  excuse a later night without claims. So the acceptances are the statement.
+- A fault that the limits cannot tell from a correct night. The next section has those.
 - 0.4.0's script overwrote a held `.NIGHT.json` with a later refusal. Nothing then shows that the night was held, and it is judged as a missed delivery.
+
+## Faults that leave the evidence of a correct night
+
+Each row has two histories with the same files, and a strict expected failure in `test_undecided_deliveries.py`.
+
+| The fault | The correct night | What was considered |
+|---|---|---|
+| A column with a weak effect is in miles instead of kilometres | A new portfolio drives 38% less | A smaller factor than 50 in the check of units. At 1.6 it would hold each new product, each month's `day`, and each file of a sorted column. `mean_bounds` states the intent, and holds that night |
+| A night has lost all claims, where 5 were expected | It had none, which has the probability e⁻⁵ = 0.7% | Fewer than 3.5 standard deviations, at which the limit needs about 9 expected claims. Holding at 5 would stop 2.5 correct nights a year for each such model, or 120 with 50 of them |
+| The first run's rows have half of their claims | The portfolio has half the rate | There is no earlier rate. Applying `mean_bounds` to it would refuse a correct history whose mean has drifted, since the bounds describe new files. Holding each first run would only ask for a review, which `fewround fit` allows before `model create` |
 
 ## False holds
 

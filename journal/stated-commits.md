@@ -55,6 +55,16 @@ A night without hashes cannot be ordered against a commit by hand that has no na
 - An operator commits night 3's files, of the same size, by hand, and a delayed night 2 follows.
 
 `--name` or hashes tell them apart. Without those or a new row count, a night that changes no file is [refused until it states its parent](bugs/nights/night-takes-unnamed-commit.md).
+With a new row count, the two histories remain, and three rules were tried or considered:
+
+| Rule | Outcome |
+|---|---|
+| Refuse it too | It stopped each night of a growing table that another scheduler commits |
+| Refuse it if two commits since the last night have that count | It caught a restatement after night 2's own commit. It also refused a commit that was followed by its compaction, in `test_delta_nights_follow_a_compaction_and_omit_a_later_export`, which leaves the same two snapshots |
+| Compare the time of the commit with the night's name | A night that is run late, after its own commit by hand, has the same times |
+
+No such rule closes the case: without any commit by hand, a delayed night scans the same restated files, and they meet its count. A count cannot identify rows, so the manual recommends delivery files.
+
 A night that changes files of its own is committed on top of that commit, like any night after a correction by hand.
 
 ## Cost

@@ -23,7 +23,6 @@ def portfolio(cluster, tmp_path):
     return created
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first fit scores no parts")
 def test_files_that_are_sorted_by_their_claims_are_published(portfolio):
     for name, previous in (("1", None), ("2", "1")):
         rows = create_rows(int(name), 20_000)
@@ -31,6 +30,20 @@ def test_files_that_are_sorted_by_their_claims_are_published(portfolio):
             for has_claims, part in rows.groupby(rows.claims > 0):
                 writer.write_table(part.reset_index(drop=True), f"{name}-{has_claims}")
         portfolio.run("--delivery", writer.path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correct night can have these rows")
+@pytest.mark.parametrize("fault", ["miles", "few claims", "first run"])
+def test_fault_with_the_evidence_of_a_correct_night_is_held(portfolio, fault):
+    rows = create_rows(2, 11 if fault == "few claims" else 4000, rate=0.3 * (fault != "few claims"))
+    if fault == "miles":
+        rows = create_rows(2).eval("age = age / 1.609")
+    if fault != "first run":
+        portfolio.client.run_models(
+            portfolio.dataset, delivery=portfolio.deliver("1", create_rows(1))
+        )
+    run = portfolio.client.submit_run(portfolio.dataset, delivery=portfolio.deliver("2", rows))
+    assert portfolio.client.wait_for_run(run)["results"][0]["status"] == "held"
 
 
 def publish_history(portfolio):

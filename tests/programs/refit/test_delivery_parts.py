@@ -7,7 +7,7 @@ import pytest
 from fewround import Fit
 from fewround.programs.refit import delivery_parts, refit
 from fewround.programs.refit.changes import Bounds
-from tests.support.fits import MODELS, create_policies, fit_family
+from tests.support.fits import MODELS, create_policies, fit_family, fit_locally
 from tests.support.refit_limits import (
     OLD,
     PATHS,
@@ -91,11 +91,41 @@ def test_correct_small_files_pass(family):
     assert list_broken_names(document) == []
 
 
-def test_files_that_are_sorted_by_claims_pass_after_two_accepted_nights():
+def sort_by_claims(rows, file_count=1):
+    parts = {"claims": rows.query("claims > 0"), "others": rows.query("claims == 0")}
+    return {f"{name}-{x}": parts[name][x::file_count] for name in parts for x in range(file_count)}
+
+
+@pytest.mark.parametrize(
+    ("family", "file_count"), [("poisson", 1), ("poisson", 300), ("tweedie", 3), ("binomial", 3)]
+)
+def test_files_that_are_sorted_by_claims_pass(family, file_count):
+    response = "I(claims > 0)" if family == "binomial" else "claims"
+    previous = fit_locally(
+        OLD, f"{response} ~ area", family=family, **{"power": 1.5} if family == "tweedie" else {}
+    )
+    files = sort_by_claims(create_policies(60_000, 1), file_count)
+    assert list_broken_names(run_night(previous, files, BOUNDS)) == []
+
+
+@pytest.mark.parametrize("fault", ["lost claims", "lost rows", "misplaced claims", "mixed file"])
+def test_fault_is_no_division_by_claims(fault):
+    rows, other = create_policies(6000, 1), create_policies(6000, 2)
+    files = {
+        "lost claims": sort_by_claims(rows) | {"other": other.assign(claims=0)},
+        "lost rows": {"a": rows.query("claims > 0"), "b": other},
+        "misplaced claims": {"a": rows.assign(claims=0), "b": other.eval("claims = 2 * claims")},
+        "mixed file": sort_by_claims(rows) | {"other": other.eval("claims = 3 * claims")},
+    }[fault] | create_files(8, 6000)
+    assert list_broken_names(run_night(fit_claims(), files, BOUNDS)) == ["delivery_ratio"]
+
+
+def test_files_that_are_sorted_by_another_cause_pass_after_two_accepted_nights():
     document, old, verdicts = fit_claims(), OLD, []
     for seed in range(1, 5):
         rows = create_policies(3000 if seed < 4 else 9000, seed)
-        files = {"claims": rows.query("claims > 0"), "others": rows.query("claims == 0")}
+        is_risky = (rows.claims > 0) | (rows.index % 50 == 0)
+        files = {"claims": rows[is_risky], "others": rows[~is_risky]}
         document = run_night(document, files, BOUNDS, old=old)
         old = pd.concat([old, rows], ignore_index=True)
         verdicts.append(bool(list_broken_names(document)))

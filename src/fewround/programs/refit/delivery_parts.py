@@ -2,6 +2,7 @@
 
 import statistics
 from collections.abc import Sequence
+from itertools import compress
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -33,6 +34,7 @@ from fewround.programs.refit.delivery_units import (
     has_other_scale,
     select_unit_columns,
 )
+from fewround.programs.refit.sorted_files import find_sorted_files
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import Block
@@ -110,7 +112,7 @@ def score_parts(
     totals = yield from score_delivery(earlier, fit, all_blocks, recent, poisson_totals, sums)
     first = len(request.block_ids) - len(blocks)  # the index of the total of `blocks[0]`
     names, magnitudes = find_rescaled_columns(request.model.design, columns, sums, first, recent)
-    outliers = yield from _measure_outliers(request, sums)
+    outlier_ids, outliers = yield from _measure_outliers(request, sums)
     scales = {}
     for (name, _), item, others in zip(
         request.unit_scales, sums.scales, outliers.scales, strict=True
@@ -120,26 +122,26 @@ def score_parts(
             scales[name] = scale
             if has_other_scale(name, scale, item.logarithms, fitted, recent):
                 names.append(name)
-    files = _tabulate_files(sums)[first:]
-    runs = np.concatenate([_sum_runs(files[list(order)]) for order in _list_orders(blocks)])
-    is_large = runs[:, 1] > _MINIMUM_RUN_SHARE * abs(files[:, 1]).sum()
-    small = np.concatenate([runs[~is_large], files, _tabulate_files(outliers)])
-    is_precise = (
-        np.sqrt(fit.dispersion * abs(small[:, 2])) < _MAXIMUM_SMALL_PART_NOISE * small[:, 1]
-    )
-    part_ratio, small_part_ratio = (
-        _compute_part_ratio(earlier, fit, item, recent)
-        for item in (runs[is_large], small[is_precise])
-    )
-    # Files that are sorted by their claims differ every night, whereas one anomaly is not usual.
+    table, outlier_table = _tabulate_files(sums), _tabulate_files(outliers)
+    ratios = _compute_part_ratios(earlier, fit, recent, blocks, table[first:], outlier_table)
+    if max(ratios) > 1 and not all(table[first:, 0]) and len(blocks) > 1:
+        listed_ids = [block.id for block in blocks]
+        sorted_ids = yield from find_sorted_files(earlier, fit, [*listed_ids, *outlier_ids])
+        if sorted_ids:  # they are one part, with the files that have no total of their own
+            is_mixed = np.array([False] * first + [x not in sorted_ids for x in listed_ids])
+            blocks = [*compress(blocks, is_mixed[first:]), Block("", "", 0)]
+            files = np.vstack([table[is_mixed], table[~is_mixed].sum(axis=0)])
+            indices = [index for index, x in enumerate(outlier_ids) if x not in sorted_ids]
+            ratios = _compute_part_ratios(
+                earlier, fit, recent, blocks, files, outlier_table[indices]
+            )
+    # Files that are sorted by another cause of claims differ every night, unlike one anomaly.
     nights = recent[-_USUAL_NIGHT_COUNT:]
     return replace(
         totals,
-        part_ratio=min(part_ratio, _MAXIMUM_PART_RATIO),
+        part_ratio=ratios[0],
         usual_part_ratio=statistics.median_low([1.0, *(x.part_ratio for x in nights)]),
-        small_part_ratio=min(
-            max(small_part_ratio / SMALL_PART_ALLOWANCE, 1.0), _MAXIMUM_PART_RATIO
-        ),
+        small_part_ratio=ratios[1],
         usual_small_part_ratio=statistics.median_low([1.0, *(x.small_part_ratio for x in nights)]),
         rescaled_columns=sorted(set(names)),
         file_magnitudes=magnitudes,
@@ -147,14 +149,39 @@ def score_parts(
     )
 
 
-def _measure_outliers(request: DeliveryRequest, sums: BlockTotals) -> Steps[BlockTotals]:
-    """Return the totals of each file that `sums` reports as an outlier, or one total of zero."""
+def _measure_outliers(
+    request: DeliveryRequest, sums: BlockTotals
+) -> Steps[tuple[Sequence[str], BlockTotals]]:
+    """Return the files that `sums` reports as outliers, and their totals or one total of zero."""
     reports = sums.outlier_ids, *(item.outlier_ids for item in sums.scales)
     block_ids = frozenset[str]().union(*map(select_outliers, reports))
     request = replace(request, block_ids=tuple(sorted(block_ids)), variable_indices=())
     if not block_ids:
-        return request.create_result()
-    return (yield from run_exchange("new_files", request, block_ids=block_ids))
+        return (), request.create_result()
+    return request.block_ids, (yield from run_exchange("new_files", request, block_ids=block_ids))
+
+
+def _compute_part_ratios(
+    earlier: FittedModel,
+    fit: FitResult,
+    recent: Sequence[DeliveryStatistics],
+    blocks: Sequence[Block],
+    files: FloatArray,
+    outliers: FloatArray,
+) -> tuple[float, float]:
+    """Return `part_ratio` and `small_part_ratio`. `files` has a row for each of `blocks`."""
+    runs = np.concatenate([_sum_runs(files[list(order)]) for order in _list_orders(blocks)])
+    is_large = runs[:, 1] > _MINIMUM_RUN_SHARE * abs(files[:, 1]).sum()
+    small = np.concatenate([runs[~is_large], files, outliers])
+    is_precise = (
+        np.sqrt(fit.dispersion * abs(small[:, 2])) < _MAXIMUM_SMALL_PART_NOISE * small[:, 1]
+    )
+    part_ratio, small_part_ratio = (
+        _compute_part_ratio(earlier, fit, item, recent)
+        for item in (runs[is_large], small[is_precise])
+    )
+    small_part_ratio = max(small_part_ratio / SMALL_PART_ALLOWANCE, 1.0)
+    return min(part_ratio, _MAXIMUM_PART_RATIO), min(small_part_ratio, _MAXIMUM_PART_RATIO)
 
 
 def _tabulate_files(sums: BlockTotals) -> FloatArray:
