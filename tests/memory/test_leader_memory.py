@@ -203,7 +203,9 @@ async def test_queued_job_does_not_bind_its_design_from_cached_levels():
     log = Mock(load_exchanges=AsyncMock(), has_replayable_exchanges=False)
     job = JobOpened(job_id="job", snapshot=SNAPSHOT, priority=0, submitted_at=0, delay_timeout=1)
     with suppress(asyncio.CancelledError):  # the job is cancelled while it is queued
-        await Execution(driver, job, bind_design(), set(), cache, log).run_job(AsyncMock())
+        await Execution(driver, job, bind_design(), AsyncMock(), set(), cache, log).run_job(
+            AsyncMock()
+        )
     assert len(bound_levels) == 0
 
 

@@ -2,19 +2,25 @@
 
 import asyncio
 import gc
+import itertools
 import json
 import weakref
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 import fewround
+from fewround.coordinator.core import admission
 from fewround.coordinator.core.admission import MAXIMUM_RUNNING_JOB_COUNT
-from fewround.coordinator.jobs import job_results, service
+from fewround.coordinator.jobs import execution, job_memory, job_results, service
+from fewround.coordinator.memory_account import MemoryKind, Reservation, get_memory_account
+from fewround.errors import create_reason
 from fewround.passes.registry import decode_request
+from fewround.protocol.api import ScoringSubmission
 from fewround.protocol.messages import Contribution, Scan, Task
 from fewround.protocol.saved_fits import extract_saved_fit
 from fewround.protocol.specification import ModelSpecification
@@ -68,16 +74,7 @@ async def load_document(jobs, job_id):
     return json.loads(await jobs.load_result(job_id))
 
 
-@pytest.mark.parametrize(
-    "model",
-    [
-        None,
-        pytest.param(
-            "registered",
-            marks=pytest.mark.xfail(strict=True, reason="A run's queued jobs keep their fits."),
-        ),
-    ],
-)
+@pytest.mark.parametrize("model", [None, "registered"])
 @run_in_event_loop
 async def test_queued_job_keeps_no_large_submission(tmp_path, monkeypatch, model):
     monkeypatch.setattr(service, "_MINIMUM_RELOADED_BYTES", 0)
@@ -101,6 +98,71 @@ async def test_queued_job_keeps_no_large_submission(tmp_path, monkeypatch, model
     expected = [entry.estimate for entry in fit.coefficients]
     assert [x["estimate"] for x in document["coefficients"]] == pytest.approx(expected, abs=1e-3)
     assert is_freed
+
+
+@run_in_event_loop
+async def test_queued_scoring_job_keeps_no_large_fit(tmp_path, monkeypatch):
+    monkeypatch.setattr(service, "_MINIMUM_RELOADED_BYTES", 0)
+    monkeypatch.setattr(admission, "MAXIMUM_RUNNING_JOB_COUNT", 0)
+    fit = extract_saved_fit(fewround.fit(TABLE.to_pandas(), "y ~ a").result)
+    reference = weakref.ref((fit := replace(fit, design=Design(fit.design))).design)
+    async with run_worker(tmp_path) as cluster:
+        job = await cluster.jobs.submit_job(
+            ScoringSubmission(dataset="claims", fit=fit, output_dataset="prices")
+        )
+        del fit
+        await wait_until(lambda: job.job_id in cluster.leader.driver.core.jobs)
+        gc.collect()
+        assert reference() is None
+
+
+@run_in_event_loop
+async def test_job_that_has_waited_for_memory_waits_for_its_turn(tmp_path, monkeypatch):
+    """Otherwise its step could run beside that of a suspect, which would get the blame."""
+    monkeypatch.setattr(execution, "resume_program", resume := Mock(wraps=execution.resume_program))
+    monkeypatch.setattr(service, "estimate_fit_bytes", lambda _: 2**32)
+    async with run_worker(tmp_path) as cluster:
+        jobs, runs = cluster.jobs, cluster.leader.driver.core.jobs
+        with Reservation(get_memory_account(), MemoryKind.JOB) as holder:
+            await holder.reserve_bytes(2**32)
+            job_id = (await jobs.submit_job(create_submission("y ~ a"))).job_id
+            await wait_until(lambda: job_id in runs and runs[job_id].waits_for_memory)
+            jobs.attempts._is_gated = True
+        await wait_until(lambda: job_id in jobs.attempts._waiters or resume.called)
+        resume.assert_not_called()
+
+
+@pytest.mark.parametrize("delayed_index", [0, 1, 2])
+@run_in_event_loop
+async def test_delayed_job_that_gave_up_its_memory_has_the_same_estimate(
+    tmp_path, monkeypatch, delayed_index
+):
+    monkeypatch.setattr(job_memory, "_DELAY_POLL_SECONDS", 0.01)
+    monkeypatch.setattr(service, "estimate_fit_bytes", lambda _: 2**32)
+    run_exchange, exchange_indices = execution.Execution._run_exchange, itertools.count()
+    reason = create_reason("unreachable_blocks", "A worker is down.")
+
+    async def delay_exchange(self, exchange):
+        if next(exchange_indices) == delayed_index:
+            cluster.may_reply.clear()
+            run = self.get_core_job()
+            run.delay_reason, run._update_delay_reason = reason, Mock()
+        return await run_exchange(self, exchange)
+
+    monkeypatch.setattr(execution.Execution, "_run_exchange", delay_exchange)
+    async with run_worker(tmp_path) as cluster:
+        jobs = cluster.jobs
+        cluster.may_reply.set()
+        job_id = (await jobs.submit_job(create_submission("y ~ a + b"))).job_id
+        await wait_until(lambda: jobs.is_delayed(job_id))
+        with Reservation(get_memory_account(), MemoryKind.JOB) as waiter:
+            await waiter.reserve_bytes(2**32)
+            assert get_memory_account().used_bytes == 2**32
+        cluster.may_reply.set()
+        document = await load_document(jobs, job_id)
+    expected = fewround.fit(TABLE.to_pandas(), "y ~ a + b").params.tolist()
+    assert [x["estimate"] for x in document["coefficients"]] == pytest.approx(expected, abs=1e-3)
+    assert fewround.Fit(document).verify() == []
 
 
 @run_in_event_loop

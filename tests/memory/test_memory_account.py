@@ -74,7 +74,8 @@ async def test_delayed_job_leaves_room_for_another_until_its_next_step():
     delayed = job_memory.JobMemory(driver, "delayed", 0)
     await delayed.reserve_bytes(int(0.7 * CAPACITY))
     other = request_bytes(0.7 * CAPACITY)
-    await delayed.wait_for_exchange(asyncio.wait_for(other.grant, 60))
+    await delayed.wait_for_exchange(asyncio.wait_for(other.grant, 60), discard_program := Mock())
+    discard_program.assert_not_called()
     driver.wait_for_start = lambda _: asyncio.Event().wait()
     step = asyncio.create_task(delayed.reserve_bytes(0))
     await asyncio.sleep(0)
@@ -84,17 +85,26 @@ async def test_delayed_job_leaves_room_for_another_until_its_next_step():
     assert get_memory_account().used_bytes == int(0.7 * CAPACITY)
 
 
-@pytest.mark.xfail(strict=True, reason="Each delayed job keeps a quarter of its peak.")
+@pytest.mark.parametrize("is_waiter_delayed", [False, True])
+@pytest.mark.parametrize(("job_count", "byte_count"), [(2, int(0.7 * CAPACITY)), (64, SMALL)])
 @run_in_event_loop
-async def test_two_delayed_jobs_leave_room_for_a_job_on_another_dataset():
-    byte_count = int(0.7 * CAPACITY)
-    for job_id in ("first", "second"):
-        driver = Mock(core=Mock(jobs={job_id: Mock(delay_reason="unreachable_blocks")}))
-        delayed = job_memory.JobMemory(driver, job_id, 0)
-        await delayed.reserve_bytes(byte_count)
-        await delayed.wait_for_exchange(asyncio.sleep(0))
-        assert delayed.reservation.byte_count < byte_count
-    assert request_bytes(byte_count).grant is None
+async def test_delayed_jobs_leave_room_for_a_job_on_another_dataset(
+    monkeypatch, job_count, byte_count, is_waiter_delayed
+):
+    monkeypatch.setattr(job_memory, "_DELAY_POLL_SECONDS", 0.001)
+    exchanges, discard_program = [], Mock()
+    for _ in range(job_count):
+        driver = Mock(core=Mock(jobs={"job": Mock(delay_reason="unreachable_blocks")}))
+        delayed = job_memory.JobMemory(driver, "job", 0)
+        delayed._peak_bytes = byte_count
+        delayed.reservation.request_bytes(byte_count // 4)
+        exchange = delayed.wait_for_exchange(asyncio.Event().wait(), discard_program)
+        exchanges.append(asyncio.create_task(exchange))
+    waiter = request_bytes(byte_count)
+    waiter.is_delayed = lambda: is_waiter_delayed
+    await asyncio.wait([waiter.grant], timeout=0.1 if is_waiter_delayed else 60)
+    assert (waiter.grant is None) == discard_program.called == (not is_waiter_delayed)
+    assert get_memory_account().used_bytes <= CAPACITY
 
 
 @run_in_event_loop

@@ -5,6 +5,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence, Set
 from contextlib import contextmanager
 
+import structlog
 import xxhash
 from msgspec import DecodeError, Raw
 from msgspec.structs import replace
@@ -46,6 +47,7 @@ from fewround.protocol.aggregate import (
     pack_result,
 )
 from fewround.protocol.api import JobStatus, Progress
+from fewround.protocol.attachments import Attachment, find_attachment, list_digests
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.exchange import ROUND_NAME, Exchange, Program
 from fewround.protocol.messages import PreparationRequest
@@ -58,6 +60,8 @@ _ADMITTED_AGE = 1.0  # a job that was admitted before precedes new ones; see `Jo
 
 WaitForTurn = Callable[[], Awaitable[None]]  # it precedes each step of the program
 
+logger = structlog.get_logger()
+
 _decode_request = create_decoder(AnyRequest).decode
 
 
@@ -67,6 +71,7 @@ class Execution:
         driver: Driver,
         job: JobOpened,
         program: Program,
+        reload_program: Callable[[], Awaitable[Program]],
         members: Set[str],
         levels: LevelsCache,
         log: ExchangeLog,
@@ -76,7 +81,8 @@ class Execution:
     ) -> None:
         """Until `is_committed` is set, the job runs its exchanges, but does not end.
 
-        `initial_bytes` is the memory of the program's first step.
+        `reload_program` returns a new `program`, from the store. `initial_bytes` is the memory of
+        its first step.
         """
         self._initial_bytes = initial_bytes
         self._memory = JobMemory(driver, job.job_id, job.priority)
@@ -85,8 +91,9 @@ class Execution:
         self._driver = driver
         self._job = job
         self._program: Program | None = program
-        # If it is set, a job that must wait for its admission discards its program until then.
-        self.reload_program: Callable[[], Awaitable[Program]] | None = None
+        self._reload_program = reload_program
+        self.keeps_queued_program = True  # otherwise it is discarded until the job's admission
+        self._attachments: list[Attachment | None] = []  # of the request of a discarded program
         self.replaced_blocks: ReplacedBlocks | None = None  # of a run after several deliveries
         self._members = members
         self._levels = levels
@@ -194,20 +201,13 @@ class Execution:
             raise RefusalError("invalid_value", message, [snapshot.dataset])
 
         records = self.records
-        await wait_for_turn()
         self._memory.reservation.raise_priority = self.raise_priority
-        await self._memory.reserve_bytes(self._initial_bytes)
-        if self.reload_program and self._program is None:
-            self._program = await self.reload_program()
-        step = await self._resume_program(None)
+        step = await self._resume_program(None, wait_for_turn)
         while isinstance(step, Exchange):
             reply = await self._collect_reply(step)
-            await wait_for_turn()
-            step = await self._resume_program(reply)
+            step = await self._resume_program(reply, wait_for_turn)
             del reply
-        if self._is_committed and not self._is_committed.is_set():
-            with self.release_slot():
-                await self._is_committed.wait()
+        await self._wait_for_commit()
 
         if self._log.replayed_count:
             await asyncio.to_thread(self._log.restore_rows, records)
@@ -253,6 +253,11 @@ class Execution:
             await self._driver.wait_for_start(self._job.job_id)
         self._is_computing = True
 
+    async def _wait_for_commit(self) -> None:
+        if self._is_committed and not self._is_committed.is_set():
+            with self.release_slot():
+                await self._is_committed.wait()
+
     def _find_equal_execution(self) -> "Execution | None":
         """A delayed one is ignored, since each job has its own `delay_timeout`."""
         for other in self.equal_executions:
@@ -267,15 +272,40 @@ class Execution:
         self._driver.open_job(replace(job, first_exchange_index=first_index))
         self._is_open = True
         run = self._driver.core.jobs.get(job.job_id)
-        if self.reload_program and run and not run.is_admitted:
+        if not self.keeps_queued_program and run and not run.is_admitted:
             self._program = None
 
-    async def _resume_program(self, reply: Aggregate | None) -> Exchange | Result:
-        """Return the next step for which neither an earlier leader nor job has left a reply."""
-        assert self._program
+    def _discard_program(self) -> None:
+        """The job starts again once its present exchange has ended."""
+        request = self._driver.core.jobs[self._job.job_id].request
+        digests = list_digests(request.request) if request else ()
+        self._attachments = list(map(find_attachment, digests))  # workers may yet download them
+        self._program, self._round_count, self._is_optional = None, 0, False
+        self.records.clear()
+        self._log.abandon_exchanges()
+        logger.info("program_discarded", job_id=self._job.job_id)
+
+    async def _resume_program(
+        self, reply: Aggregate | None, wait_for_turn: WaitForTurn
+    ) -> Exchange | Result:
+        """Return the next step for which neither an earlier leader nor job has left a reply.
+
+        Without `reply`, the program starts.
+        """
+
+        async def reserve_bytes(byte_count: int) -> None:
+            if await self._memory.reserve_bytes(byte_count):
+                await wait_for_turn()
+
+        if self._program is None:  # the store has the submission of an early job only then
+            await self._wait_for_commit()
+        await wait_for_turn()
+        await reserve_bytes(self._initial_bytes)
+        if self._program is None:
+            self._program, self._attachments = await self._reload_program(), []
         while True:
             if reply is not None:
-                await self._memory.reserve_bytes(estimate_label_bytes(reply, self._label_limits))
+                await reserve_bytes(estimate_label_bytes(reply, self._label_limits))
             replies = None if reply is None else [reply]  # the program gets a copy
             step = await self._memory.run_step(
                 resume_program, self._program, replies, self.snapshot, self._is_optional
@@ -287,7 +317,7 @@ class Execution:
             self._label_limits = list_label_limits(template)
             del template, replies, reply
             sum_count = self._reply_shape[0]
-            await self._memory.reserve_bytes(estimate_request_bytes(step.request, sum_count))
+            await reserve_bytes(estimate_request_bytes(step.request, sum_count))
             if (reply := self._find_reply(step)) is None:
                 return step
 
@@ -312,7 +342,8 @@ class Execution:
         self._log.add_exchange(exchange, digest, cached, None)
         return cached
 
-    async def _collect_reply(self, exchange: Exchange) -> Aggregate:
+    async def _collect_reply(self, exchange: Exchange) -> Aggregate | None:
+        """Return None if the program was discarded meanwhile."""
         if self._publish_files and isinstance(exchange.request, PublicationRequest):
             self._phase = exchange.name
             with self.release_slot():
@@ -320,7 +351,10 @@ class Execution:
         with self._memory.hold_replies(self._reply_shape[0], len(self._members)):
             if self.replaced_blocks and await has_replaced_blocks(exchange, self.snapshot):
                 return await self._read_replaced_blocks(exchange, self.replaced_blocks)
-            record = await self._memory.wait_for_exchange(self._run_exchange(exchange))
+            running = self._run_exchange(exchange)
+            record = await self._memory.wait_for_exchange(running, self._discard_program)
+            if self._program is None:
+                return None
             self.records.append(record)
             reply, compact = await run_in_foreground(
                 _merge_replies, record.result, priority=self._job.priority

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 from msgspec import Struct, structs
 
-from fewround.coordinator.core.events import JobPaused
+from fewround.coordinator.core.events import JobPaused, SumsDiscarded
 from fewround.coordinator.core.reply_sums import estimate_held_bytes
 from fewround.coordinator.driver import Driver
 from fewround.coordinator.foreground import run_in_foreground
@@ -43,18 +43,19 @@ class JobMemory:
     def __init__(self, driver: Driver, job_id: str, priority: int) -> None:
         self._driver, self._job_id, self._account = driver, job_id, get_memory_account()
         self.reservation = Reservation(self._account, MemoryKind.JOB, priority)
+        self.reservation.is_delayed = partial(_shares_delay, driver, job_id)
         self.holds_replies = True  # see `ExchangeRequested`
-        self._peak_bytes = 0
+        self._peak_bytes = self._reply_bytes = 0
 
     @property
     def is_large(self) -> bool:
         return self.reservation.is_large
 
-    async def reserve_bytes(self, byte_count: int) -> None:
-        """The job must be open. While it waits, the core may refuse it for a shared delay."""
+    async def reserve_bytes(self, byte_count: int) -> bool:
+        """Return whether the open job had to wait. The core may refuse it for a shared delay."""
         self._peak_bytes = max(self._peak_bytes, byte_count)
         if not (grant := self.reservation.request_bytes(self._peak_bytes)):
-            return
+            return False
         self._driver.handle_event(JobPaused(self._job_id, is_paused=True, waits_for_memory=True))
         refusal = asyncio.create_task(self._driver.wait_for_start(self._job_id))
         try:
@@ -65,6 +66,7 @@ class JobMemory:
         finally:
             refusal.cancel()
         self._driver.handle_event(JobPaused(self._job_id, is_paused=False))
+        return True
 
     async def run_step(self, function: Callable[..., _Value], *arguments: object) -> _Value:
         """A cancellation cannot stop a thread, so a large job keeps its memory until that ends."""
@@ -82,20 +84,40 @@ class JobMemory:
         """Set `holds_replies`, and charge the replies of an exchange if they fit."""
         byte_count = estimate_held_bytes(sum_count, reply_count)
         self.holds_replies = self._account.take_optional_bytes(byte_count)
+        self._reply_bytes = self.holds_replies * byte_count
         try:
             yield
         finally:
-            self._account.release_optional_bytes(self.holds_replies * byte_count)
+            self._release_replies()
 
-    async def wait_for_exchange(self, exchange: Coroutine[Any, Any, _Value]) -> _Value:
-        """A delayed job gives up what only its steps need, until the next `reserve_bytes`."""
-        if not self.is_large:
-            return await exchange
-        monitor = asyncio.create_task(self._reduce_while_delayed())
+    async def wait_for_exchange(
+        self, exchange: Coroutine[Any, Any, _Value], discard_program: Callable[[], None]
+    ) -> _Value:
+        """A delayed job gives up what only its steps need, until the next `reserve_bytes`.
+
+        If another job still waits, it gives up all: its program, and the sums of `exchange`.
+        """
+        loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
+
+        def check_delay() -> None:
+            nonlocal timer
+            timer = loop.call_later(_DELAY_POLL_SECONDS, check_delay)
+            if not ((run := self._driver.core.jobs.get(self._job_id)) and run.delay_reason):
+                return
+            self.reservation.reduce_bytes(int(_DELAYED_SHARE * self._peak_bytes))
+            if self.reservation.is_awaited:
+                discard_program()
+                self._driver.handle_event(SumsDiscarded(self._job_id))
+                self._peak_bytes = 0
+                self._release_replies()
+                self.reservation.reduce_bytes(0)
+
+        timer = loop.call_later(_DELAY_POLL_SECONDS, check_delay)
         try:
             return await exchange
         finally:
-            monitor.cancel()
+            timer.cancel()
 
     @contextmanager
     def allow_idling(self) -> Iterator[None]:
@@ -111,10 +133,9 @@ class JobMemory:
         self.reservation.raise_priority = None  # a reference cycle would keep the job's memory
         self.reservation.reduce_bytes(0)
 
-    async def _reduce_while_delayed(self) -> None:
-        while not ((run := self._driver.core.jobs.get(self._job_id)) and run.delay_reason):
-            await asyncio.sleep(_DELAY_POLL_SECONDS)
-        self.reservation.reduce_bytes(int(_DELAYED_SHARE * self._peak_bytes))
+    def _release_replies(self) -> None:
+        byte_count, self._reply_bytes = self._reply_bytes, 0
+        self._account.release_optional_bytes(byte_count)
 
 
 def estimate_request_bytes(request: Request[Any], sum_count: int) -> int:
@@ -141,6 +162,10 @@ def estimate_label_bytes(reply: Aggregate, limits: Mapping[str, int]) -> int:
 def estimate_fit_bytes(fits: Iterable[SavedFit]) -> int:
     """Return the peak of a job's first step, which loads the designs of `fits`."""
     return _BYTES_PER_LEVEL * sum(len(fit.coefficients) for fit in fits)
+
+
+def _shares_delay(driver: Driver, job_id: str) -> bool:
+    return bool((run := driver.core.jobs.get(job_id)) and run.shared_delay_reason)
 
 
 @lru_cache(maxsize=1)

@@ -267,6 +267,10 @@ class JobService:
             if submission is None:
                 submission = await self._repository.load_submission(status.job_id)
                 job.usage = measure_usage(status, submission)
+                if job.usage.byte_count >= _MINIMUM_RELOADED_BYTES and not job.may_resume.is_set():
+                    del submission  # all queued jobs would hold theirs at once
+                    await job.may_resume.wait()
+                    submission = await self._repository.load_submission(status.job_id)
                 await job.may_resume.wait()
             async with EarlyRun(partial(self._execute_job, status, submission)) as early:
                 if commit := get_commit(submission):
@@ -337,7 +341,7 @@ class JobService:
         publish_files = list_excluded = None
         if isinstance(submission, ScoringSubmission):
             self.outputs.check_name(status.job_id, submission)
-            arguments = status.job_id, self.active[status.job_id], submission
+            arguments = status.job_id, self.active[status.job_id], replace(submission, fit="")
             publish_files = partial(self.outputs.publish_files, *arguments)
             list_excluded = partial(self.outputs.list_excluded_workers, status.dataset)
         fits, new_blocks = await catalog.load_fits(repository, submission), None
@@ -389,6 +393,7 @@ class JobService:
             self._driver,
             job,
             create(submission, fits),
+            partial(self._reload_program, status.job_id, create),
             set(members),
             levels,
             log,
@@ -402,8 +407,7 @@ class JobService:
             execution.replaced_blocks = ReplacedBlocks(self._driver, set(members), extend)
         self.active[status.job_id].execution = execution
         is_large = self.active[status.job_id].usage.byte_count >= _MINIMUM_RELOADED_BYTES
-        if is_large and not (is_committed or status.model or publish_files):
-            execution.reload_program = partial(self._reload_program, status.job_id, create)
+        execution.keeps_queued_program = not is_large or is_committed is not None
         key = None if is_committed else compute_sharing_key(status, submission)
         del submission, fits, previous
         result = await self._equal_jobs.run_job(

@@ -203,6 +203,11 @@ class ExchangeLog:
         self._count_bytes(-self._byte_count)
         self._unsaved, self._is_accepting = [], False
 
+    def abandon_exchanges(self) -> None:
+        """The job starts again without this log, so no record of it is a replayed one."""
+        self.close()
+        self.replayed_count = 0
+
     async def _save_while_worthwhile(self) -> None:
         while self._is_writable and self._is_worth_saving():
             await asyncio.sleep(0 if self._saves_each_exchange else _SAVE_DELAY_SECONDS)
