@@ -133,8 +133,6 @@ The plain product `age * value` is also refused from 10⁷ on. The columns of `t
 
 The limit falls with the number of rows. An independent tester (a model) found `s(age)` refused for a claim-free outlier at 1,500 times the range among 700,000
 rows, and not among 200,000. That fit converges, with a drift bound of 10⁻⁶. The bound on the score's rounding is 2.0e-7, and the outlier's norm counts as 1e5, so the bound on the
-standard errors stays at 1.03%. That rounding bound adds the columns' magnitudes, which cancel on all other rows, and it grows with the root of the rows. A tighter constant would only move the limit. A proof that leaves out saturated rows would fix it, and is not built. The case has an `xfail` test.
-
-One of the three cases stays refused: a claim-free outlier at 10⁸ in `s`. Its predictor is −4.9·10⁸ at the maximum, where the condition number is 2·10¹² and rounding
-moves it by hundreds in each round. mgcv stops at a predictor of −91. Every such failure is now one refusal, which names the outlier and a `clip()`.
+standard errors stays at 1.03%. That rounding bound adds the columns' magnitudes, which cancel on all other rows, and it grows with the root of the rows. A claim-free outlier at 10⁸ among 4,000 rows had a condition number of 2·10¹².
+Both had [one cause in the columns](bugs/estimation/saturated-outliers.md), and now fit. Every failure that remains is one refusal, which names the outlier and a `clip()`.
 An outer knot short of the outlier, or a compressed axis, would avoid it. Both change the model, and guess what `clip()` lets the user state.

@@ -10,6 +10,7 @@ import pytest
 import fewround
 from fewround import RefusalError
 from fewround.model.design.saved import load_model
+from fewround.programs.binding import bases
 from fewround.programs.inference.recomputation import recompute_fit
 from fewround.results.curves import evaluate_variable
 from tests.support.combinations import refit_on_sources, verify_on_frame
@@ -230,7 +231,6 @@ def create_outlier_rows(outlier, claim_count):
         ("te(age, value)", 1e9, 1),
         ("s(age) + s(value) + ti(age, value)", -1e9, 1),
         ("s(age) + s(value) + ti(age, value)", 1e7, 1),
-        ("s(value)", 1e8, 0),
     ],
 )
 def test_refusal_of_an_extreme_outlier_names_a_cap_that_works(term, outlier, claim_count):
@@ -269,7 +269,6 @@ def test_curve_with_a_claim_free_outlier_fits():
     assert verify_on_frame(fewround.fit(rows, "claims ~ s(value)"), rows) == []
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the rounding bound grows with rows")
 def test_curve_of_many_rows_with_a_claim_free_outlier_fits():
     generator = np.random.default_rng(0)
     ages = generator.integers(18, 86, 700_000)
@@ -278,6 +277,33 @@ def test_curve_of_many_rows_with_a_claim_free_outlier_fits():
     )
     rows.loc[0] = 99_999, 0
     assert fewround.fit(rows, "n ~ s(age)").verify() == []
+
+
+@pytest.mark.parametrize("outlier", [1e8, -1e8])
+@pytest.mark.parametrize(("family", "response"), [("poisson", 0), ("binomial", 0), ("binomial", 1)])
+def test_distant_outlier_at_a_boundary_of_the_response_fits(outlier, family, response):
+    rows = create_outlier_rows(outlier, response)
+    if family == "binomial":
+        rows["claims"] = rows.claims.clip(upper=1)
+    fit = fewround.fit(rows, "claims ~ s(value)", family=family)
+    assert verify_on_frame(fit, rows) == []
+
+
+def test_columns_for_a_claim_free_outlier_give_the_same_model(monkeypatch):
+    rows = create_outlier_rows(300, 0)
+    fit = fewround.fit(rows, "claims ~ s(value)")
+    refit = refit_on_sources(fit, [create_source(rows)])
+    assert (np.abs(refit.params - fit.params) / fit.bse).max() < 0.02
+    monkeypatch.setattr(bases, "remove_inner_line", lambda *_: None)
+    plain = fewround.fit(rows, "claims ~ s(value)")
+    assert plain.document["design"]["variables"] != fit.document["design"]["variables"]
+    assert np.asarray(fit.predict(rows[1:])) == pytest.approx(plain.predict(rows[1:]), rel=2e-3)
+    assert fit.edf == pytest.approx(plain.edf, abs=0.02)
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the columns of ti cannot be shifted")
+def test_interaction_with_a_distant_outlier_fits():
+    fewround.fit(create_outlier_rows(1e7, 1), "claims ~ s(age) + s(value) + ti(age, value)")
 
 
 def test_surface_with_a_claim_free_outlier_converges():

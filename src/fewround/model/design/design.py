@@ -178,6 +178,7 @@ class Spline(Struct, frozen=True, kw_only=True):
     columns: tuple[Expression, ...]  # in the order of their knots, unless they are centred
     roughness: tuple[float, ...] | None = None  # of each column of a smooth term's margin
     line_root: float | None = None  # of the straight column in a surface; None is the median knot
+    has_saturated_outliers: bool = False  # their responses are all at one boundary, such as 0
 
 
 class Design(Struct, frozen=True, kw_only=True):

@@ -12,7 +12,7 @@ from numpy.polynomial.polynomial import polyder, polyroots
 
 from fewround.columns.row_loops import narrow_short_decimals
 from fewround.errors import RefusalError
-from fewround.expressions.nodes import Expression, create_product
+from fewround.expressions.nodes import Expression, create_constant, create_product
 from fewround.expressions.splines import create_spline_expression, evaluate_spline, get_pieces
 from fewround.model.design.design import (
     Design,
@@ -25,6 +25,7 @@ from fewround.model.design.design import (
 )
 from fewround.model.design.predictor_bounds import SMALL_SPLINE_MAXIMUM
 from fewround.model.design.selection import create_selection_roles
+from fewround.model.families.families import get_family
 from fewround.model.formula.parser import Component
 from fewround.passes.binding.levels import InputQuery
 from fewround.passes.binding.totals import MomentsRequest
@@ -40,7 +41,11 @@ from fewround.programs.binding.smooth_bases import (
     list_products,
     wrap_argument,
 )
-from fewround.programs.binding.smooth_outliers import find_outlier_caps
+from fewround.programs.binding.smooth_outliers import (
+    find_outlier_caps,
+    list_outlier_conditions,
+    remove_inner_line,
+)
 from fewround.programs.binding.variables import create_orthogonal_polynomials, raise_to_power
 from fewround.protocol.aggregate import FloatArray
 from fewround.protocol.exchange import Steps, run_exchange
@@ -102,6 +107,23 @@ def center_surface(component: Component, design: Design) -> Steps[Design]:
     return replace(design, splines=design.splines | centered)
 
 
+def mark_saturated_outliers(component: Component, design: Design) -> Steps[Design]:
+    """Set `has_saturated_outliers` of a curve, if a fit can take all information from them."""
+    family, response = get_family(design.specification), design.roles.response
+    boundaries = [x for x in (family.lower_boundary, family.upper_boundary) if x is not None]
+    spline, *others = (design.splines[margin.name] for margin in component.list_margins())
+    if others or not (response and boundaries and (conditions := list_outlier_conditions(spline))):
+        return design
+    tests = [Expression("not_equal", (response.expression, create_constant(x))) for x in boundaries]
+    inputs = (Input(component.name, create_product([x, y])) for x in conditions for y in tests)
+    sums = yield from _sum_powers(design, tuple(map(create_unscaled_variable, inputs)), 1)
+    if sums[:, 1].reshape(len(conditions), -1).min(axis=1).any():
+        return design
+    marked = replace(spline, has_saturated_outliers=True)  # a refit takes any of equal margins
+    splines = {name: marked if item == spline else item for name, item in design.splines.items()}
+    return replace(design, splines=splines)
+
+
 def create_smooth_basis(
     component: Component, design: Design, statistics: ColumnStatistics
 ) -> Basis:
@@ -112,15 +134,26 @@ def create_smooth_basis(
     columns, summaries, smoothings = [], {}, []
     for numbers, factors, roughness in list_products(margins, smooth.has_main_effects):
         ranges = [(statistics.numbers[x].minimum, statistics.numbers[x].maximum) for x in factors]
+        is_outlying = (
+            len(margins) == 1 and not any(roughness) and bool(find_outlier_caps(margins[0]))
+        )
         if smooth.has_main_effects and len(margins) > 1 and not any(roughness):
             lines = [margin for margin, number in zip(margins, numbers, strict=True) if number]
             factors, shifts = map(list, zip(*map(_center_line, lines), strict=True))
             ranges = [(low - x, high - x) for (low, high), x in zip(ranges, shifts, strict=True)]
+        elif len(margins) == 1 and (curve := remove_inner_line(margins[0], numbers[0])):
+            argument = statistics.numbers[margins[0].argument]
+            ranges = [_find_spline_range(curve, argument.minimum, argument.maximum)]
+            factors, is_outlying = [curve], True
         name, product = f"{component.name}[{','.join(map(str, numbers))}]", create_product(factors)
         corners = list(map(math.prod, itertools.product(*ranges)))
         columns.append(Input(name, product))
-        is_outlying = len(margins) == 1 and not any(roughness) and find_outlier_caps(margins[0])
-        mean = _center_line(margins[0])[1] if is_outlying else 0.0  # a working centre
+        # A working centre, since the outlier makes the column nearly constant on the other rows.
+        mean = (
+            float(evaluate_spline(product, np.array(np.median(margins[0].knots))))
+            if is_outlying
+            else 0.0
+        )
         summaries[product] = NumberSummary(min(corners), max(corners), mean, deviation=1.0)
         if smooth.is_isotropic:
             roughness = (combine_roughness(margins, numbers, roughness),)

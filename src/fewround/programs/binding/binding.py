@@ -38,6 +38,7 @@ from fewround.programs.binding.bases import (
     create_smooth_basis,
     fit_bases,
     list_spline_arguments,
+    mark_saturated_outliers,
 )
 from fewround.programs.binding.column_scales import list_unit_names
 from fewround.programs.binding.column_statistics import (
@@ -225,6 +226,7 @@ def bind_operands(
     for component in (x for term in model.terms for x in term.components if x.smooth):
         if frozen is None:
             design = yield from center_surface(component, design)
+            design = yield from mark_saturated_outliers(component, design)
         bases[component.name] = create_smooth_basis(component, design, statistics)
         statistics.numbers.update(bases[component.name].summaries)
     if frozen and follows_data:

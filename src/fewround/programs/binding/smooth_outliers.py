@@ -7,10 +7,14 @@ from contextlib import contextmanager
 import numpy as np
 
 from fewround.errors import RefusalError
+from fewround.expressions.nodes import Expression, create_constant
+from fewround.expressions.splines import create_spline_expression, evaluate_spline, get_pieces
 from fewround.model.design.design import Design, Spline
 from fewround.model.formula.parser import parse_model
 
 _OUTLIER_RATIO = 100  # of an outer interval's width to the range of the inner knots
+# Beyond it, an outlier that is not yet saturated makes the columns of `remove_inner_line` singular.
+_MAXIMUM_SEPARATED_RATIO = 3e8
 _NUMERICAL_CODES = ("aliasing", "ill_conditioned", "not_converged")
 
 
@@ -27,6 +31,37 @@ def find_outlier_caps(spline: Spline) -> dict[str, tuple[float, float]]:
         for side, (outer, inner, step) in sides.items()
         if (outer - inner) / step > _OUTLIER_RATIO
     }
+
+
+def list_outlier_conditions(spline: Spline) -> list[Expression]:
+    """Return the condition of the rows beyond each bound of `find_outlier_caps`."""
+    operators = {"lower": "less", "upper": "greater"}
+    return [
+        Expression(operators[side], (spline.argument, create_constant(bound)))
+        for side, (_, bound) in find_outlier_caps(spline).items()
+    ]
+
+
+def remove_inner_line(margin: Spline, number: int) -> Expression | None:
+    """Return column `number` of `margin` without its slope between the inner knots, if needed.
+
+    For each outlier, one of the smoothest curves is nearly straight on all other rows. Only the
+    outlier tells it from the straight column, unless it is saturated. That column has no penalty,
+    so subtracting it keeps the model.
+    """
+    caps = find_outlier_caps(margin) if margin.has_saturated_outliers else {}
+    knots = np.array(margin.knots[("lower" in caps) : len(margin.knots) - ("upper" in caps)])
+    if not 1 < number <= 1 + len(caps) or len(knots) < 2:
+        return None
+    if np.ptp(margin.knots) > _MAXIMUM_SEPARATED_RATIO * np.ptp(knots):
+        return None
+    line, curve = margin.columns[0], margin.columns[number - 1]
+    (line_start, line_end), (start, end) = (
+        evaluate_spline(x, knots[[0, -1]]) for x in (line, curve)
+    )
+    pieces, ratio = get_pieces(curve), (end - start) / (line_end - line_start)
+    pieces[:, 1:] -= ratio * get_pieces(line)[:, 1:]
+    return create_spline_expression(margin.argument, pieces)
 
 
 @contextmanager
