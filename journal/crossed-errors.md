@@ -78,17 +78,32 @@ products span a whole factor, and then they are the table, most of whose cells a
 The priors give a proof only through the minorant's c = 1 − √(κᵤκᵥ), which needs c > 0.98 for 1%: factors that are shrunk almost to nothing. Random probes avoid the argument, because no table is chosen against them,
 and so their limit is a probability. `verify --recompute` now [solves for some of the variances](bugs/estimation/recomputation-shared-wide-code.md) without sampling.
 
-## Open
+## Very unequal weights
 
-Exposures that are log-normal with a deviation of 2.5, on 6,000 rows and 1,200 × 1,200 levels, need about 38 iterations for each solution. That is 2,200 exchanges and 9 s
-of CPU time on a frame. The tester measured 76 s on a busy cluster. An `xfail` test counts the exchanges of a smaller case: 1,118, against 173 with similar exposures.
+A row with far more information than its levels' priors ties their effects together. The completion does not know that, so each such row is a slow direction of conjugate gradients.
+With exposures that are log-normal with a deviation of 2.5, a solution took 26 to 68 exchanges instead of 6 to 8, and a fit has about 35 solutions.
 
 | Option | Outcome |
 |---|---|
-| Block conjugate gradients | 4 to 14 iterations for wide batches, but most solutions have one or two columns: 1,780 exchanges and 6.2 s. Dropped |
+| Block conjugate gradients | 4 to 14 iterations for wide batches, but most solutions have one or two columns: 1,780 exchanges instead of 2,200. Dropped |
 | The diagonal of the Schur complement as a preconditioner | 23 iterations instead of 49, on the dense matrix. Not built |
-| Products with the identity | Three exchanges would do, but they are the cross table. Rejected |
+| Products with the identity, or heavy single rows in the preconditioner | Few exchanges would do, but they send rows. Rejected |
+| A solution of each worker's own heavy rows | Not built. It would be exact on a frame, and see only isolated rows on many workers |
+| **Keep the slow directions of earlier solutions, as block updates of BFGS** | Chosen. It needs no further reply, and an update stays positive definite when the weights and strengths move |
 
-A later count of that smaller case had 1,555 exchanges in 9 rounds: 607 for Newton's steps, 384 for the strengths' overlaps and 558 for probes. Each solution takes 26 to 68, against 6 to 8.
-So even the halving by a diagonal preconditioner would leave over four times the 173. A preconditioner from earlier solutions' directions could reach it, but the probes' stop rule bounds
-its last step through the completion, and would need a new calibration. That is not built.
+These are Poisson fits on a frame, with five rows for each level. The seconds are CPU time on a loaded machine, from one run each.
+
+| Levels of each factor; deviation | Exchanges: before, after | Multiplied vectors | Seconds |
+|---|---|---|---|
+| 300; 0.5 | 173, 173 | 3,027, 3,283 | 1.1, 1.0 |
+| 300; 2.5 | 1,555, 444 | 52,259, 14,435 | 2.0, 1.7 |
+| 300; 4, for three seeds | 5,932 to 20,434; 684 to 1,185 | Over 210,000; about 10,500 | 7 to 22; about 2 |
+| 1,200; 2.5 | 2,354, 616 | 109,155, 21,225 | 6.9, 10.3 |
+| 5,000; 2.5 | 11,318, 4,286 | 761,912, 288,399 | 161, 190 |
+
+- Keeping only the directions that are off by a factor of 2 gave 568 exchanges in the second case, and 1.5 gave 504. The limit is 1.25.
+- The memory limit keeps 419 directions of 5,000 levels. If the first solutions may fill it, a later one takes about 100 exchanges. With a quarter of the free columns for each update, it takes 52, and with twice the memory 33.
+- The completion cannot extend a kept direction to the other factor, so the stop rule then tests an exact extension. That is one more exchange, so the first update waits for a solution of six iterations.
+
+**What remains:** the last row. The slow directions grow with the levels and the memory does not, and heavy rows make the probes so noisy that all are drawn. An `xfail` test has the same share of kept directions.
+The work on this found [wrong standard errors](bugs/estimation/rounded-probes.md).

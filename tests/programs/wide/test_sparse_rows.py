@@ -6,7 +6,7 @@ import pytest
 import fewround
 from fewround import RefusalError
 from fewround.programs.binding import wide_terms
-from fewround.programs.wide import exact_curvature
+from fewround.programs.wide import exact_curvature, recycled_directions
 from tests.support.combinations import verify_on_frame
 from tests.support.wide_models import (
     FAMILIES,
@@ -146,17 +146,37 @@ def test_solutions_converge_although_islands_give_the_constraint_a_multiplier(ot
     assert verify_on_frame(fit, rows) == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="heavy single rows are not in the preconditioner"
-)
-def test_very_unequal_exposures_need_at_most_three_times_the_exchanges():
-    def count_exchanges(deviation):
-        rows, generator = create_sparse_rows(1500, (300, 300), (0, 0)), np.random.default_rng(0)
-        effects = generator.normal(0, 0.5, (2, 300))
-        rows["exposure"] = generator.lognormal(0, deviation, len(rows))
-        rates = np.exp(effects[0, rows.postcode] + effects[1, rows.vehicle])
-        rows["claims"] = generator.poisson(rows.exposure * rates)
-        fit = fewround.fit(rows, f"claims ~ {TERMS}", exposure="exposure")
-        return len(fit.result.manifest.exchanges)
+def fit_unequal_exposures(deviation, seed=0):
+    """`deviation` is that of the log exposures."""
+    rows = create_sparse_rows(1500, (300, 300), (0, 0), seed=seed)
+    generator = np.random.default_rng(seed)
+    effects = generator.normal(0, 0.5, (2, 300))
+    rows["exposure"] = generator.lognormal(0, deviation, len(rows))
+    rates = np.exp(effects[0, rows.postcode] + effects[1, rows.vehicle])
+    rows["claims"] = generator.poisson(rows.exposure * rates)
+    return fewround.fit(rows, f"claims ~ {TERMS}", exposure="exposure"), rows
 
+
+def count_exchanges(deviation):
+    return len(fit_unequal_exposures(deviation)[0].result.manifest.exchanges)
+
+
+def test_very_unequal_exposures_need_at_most_three_times_the_exchanges():
     assert count_exchanges(2.5) <= 3 * count_exchanges(0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="few slow directions can be kept")
+def test_unequal_exposures_of_many_levels_need_at_most_three_times_the_exchanges(monkeypatch):
+    """This limit keeps a direction for 8% of the levels, as the real one does for 5,000 levels."""
+    monkeypatch.setattr(recycled_directions, "_MAXIMUM_ENTRY_COUNT", 300 * 25)
+    assert count_exchanges(2.5) <= 3 * count_exchanges(0.5)
+
+
+@pytest.mark.parametrize(("deviation", "seed"), [(2.5, 1), (4, 1), (4, 3), (5, 3)])
+def test_very_unequal_exposures_have_exact_errors(deviation, seed):
+    check_fit(*fit_unequal_exposures(deviation, seed))
+
+
+def test_directions_beyond_their_memory_limit_are_dropped(monkeypatch):
+    monkeypatch.setattr(recycled_directions, "_MAXIMUM_ENTRY_COUNT", 300 * 40)
+    check_fit(*fit_unequal_exposures(2.5))

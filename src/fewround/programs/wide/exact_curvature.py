@@ -23,6 +23,8 @@ from fewround.protocol.exchange import Steps
 PRECISION_BITS = 19  # of a product, after the elimination of the dense parameters
 
 _ITERATION_LIMIT = 500
+# A solution with so many iterations keeps its directions: the first one, and each further one.
+_FIRST_RECYCLING_COUNT, _RECYCLING_COUNT = 6, 4
 _PENALTY_ERROR_SHARE = 2**-6  # measured; see journal/stationary-strengths.md
 
 # Its arguments are the completion's solutions for the residuals, their products with the residuals,
@@ -74,26 +76,40 @@ class ExactCurvature:
         self, solutions: FloatArray, residuals: FloatArray, is_converged: StopRule
     ) -> Steps[FloatArray]:
         """`solutions` must solve all rows but those of the smaller block, which has `residuals`."""
-        directions, previous = np.zeros(residuals.shape), np.zeros(residuals.shape[1])
+        extended, previous = np.zeros(solutions.shape), np.zeros(residuals.shape[1])
         gain, constraints = 0.0, self.objective.structure.blocks[self.index].constraints
-        for _ in range(_ITERATION_LIMIT):
+        recycled = self.objective.recycled_directions
+        history: list[tuple[FloatArray, FloatArray]] = []
+        history_limit = recycled.count_recorded_iterations(residuals)
+        for iteration in range(_ITERATION_LIMIT):
             # As in `center_graphs`: each constraint is an indicator of its own parameters.
             residuals = residuals - constraints / constraints.sum(0) @ (constraints.T @ residuals)
-            solved = self.solve_completion(residuals)
+            if recycled.is_empty:
+                solved = self.solve_completion(residuals)
+            else:  # the completion cannot extend the recycled directions
+                block_rows = recycled.precondition(residuals, self._solve_block)
+                solved = yield from self.extend_vectors(block_rows)
             squares = np.abs(sum_products(residuals, solved[self.parameters]))
             if is_converged(solved, squares, gain):
+                if history and iteration >= (
+                    _FIRST_RECYCLING_COUNT if recycled.is_empty else _RECYCLING_COUNT
+                ):
+                    directions, products = map(np.hstack, zip(*history, strict=True))
+                    recycled.add_directions(directions, products, self._solve_block)
                 return solutions + solved
-            directions = solved[self.parameters] + _divide_columns(squares, previous) * directions
-            extended = yield from self.extend_vectors(directions)
+            if recycled.is_empty:
+                solved = yield from self.extend_vectors(solved[self.parameters])
+            extended = solved + _divide_columns(squares, previous) * extended
+            directions = extended[self.parameters].copy()
             products = yield from self.multiply_block(extended)
+            if len(history) < history_limit:
+                history.append((directions, products))
             lengths, previous = (
                 _divide_columns(squares, sum_products(directions, products)),
                 squares,
             )
             gain = max(gain, float(lengths.max()))
-            extended *= lengths
-            extended += solutions
-            solutions, residuals = extended, residuals - lengths * products
+            solutions, residuals = solutions + lengths * extended, residuals - lengths * products
         first, second = names = [block.factor.name for block in self.objective.structure.blocks]
         message = (
             f"The rows hardly separate the effects of {first} from those of {second}, so their"
@@ -111,6 +127,9 @@ class ExactCurvature:
         solved = np.zeros(matrix.shape)
         self.completion.parts[self.index].add_solution(matrix, self._dense_count, solved)
         return solved
+
+    def _solve_block(self, block_rows: FloatArray) -> FloatArray:
+        return self.solve_completion(block_rows)[self.parameters]
 
     def extend_vectors(
         self, block_rows: FloatArray, precision_bits: int = PRECISION_BITS

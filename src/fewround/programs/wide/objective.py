@@ -1,7 +1,7 @@
 """What a wide fit minimizes: half the deviance, plus quadratic penalties on all parameters."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 from scipy import sparse
@@ -12,6 +12,7 @@ from fewround.programs.newton.objective import LaplaceTerm, Objective
 from fewround.programs.wide.dense_aliases import AliasTerms, compute_alias_terms, create_empty_terms
 from fewround.programs.wide.level_priors import LevelPrior
 from fewround.programs.wide.level_solver import SparseMatrix
+from fewround.programs.wide.recycled_directions import RecycledDirections
 from fewround.programs.wide.structure import Block, BlockTerm, WideStructure
 from fewround.properties import cached_property
 from fewround.protocol.aggregate import FloatArray
@@ -27,6 +28,8 @@ class WideObjective:
     # The diagonal of the first dense block. It scales the penalty of `alias_terms`.
     dense_information: FloatArray | None = None
     laplace_term: LaplaceTerm | None = None  # its degrees of freedom are those of each strength
+    # All copies of an objective share them. They only affect the number of exchanges.
+    recycled_directions: RecycledDirections = field(default_factory=RecycledDirections)
 
     @property
     def dense_groups(self) -> tuple[PenaltyGroup, ...]:

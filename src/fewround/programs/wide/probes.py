@@ -40,7 +40,7 @@ _RESIDUAL_SQUARE = 0.25
 _STRENGTH_TOLERANCE, _MINIMUM_TRACE_TOLERANCE = 5e-4, 1e-7  # of the errors that residuals leave
 _SOLUTION_TOLERANCE = 3e-3  # for one parameter
 # The errors of a probe's first two products only perturb it. Most large fits need no others.
-_ROUNDED_PAIR_COUNT, _FIRST_PRECISION_BITS = 32, 7
+_ROUNDED_PAIR_COUNT, _ROUNDED_SHARE, _FIRST_PRECISION_BITS = 32, 0.2, 7
 _WEAK_DEGREES_OF_FREEDOM = 1e-3
 _SIGNIFICANT_CORRECTION = 3.0  # of a weak term's trace, in standard errors
 
@@ -59,9 +59,12 @@ class Probes:
         self._whitening = Decomposition(self._completed.dense).inverse_root
         # The sampled variances are those of the coefficients, and then those of the combinations.
         self._baseline = np.append(self._completed.coefficients, np.ones(dense_count))
+        self._clear_samples()
+
+    def _clear_samples(self) -> None:
         self._sums, self._squares = np.zeros((2, len(self._baseline)))
-        self._dense_sums = np.zeros((dense_count, dense_count))
-        self._traces = np.zeros((0, len(posterior.objective.strengths)))  # a row for each pair
+        self._dense_sums = np.zeros((self._structure.dense_count,) * 2)
+        self._traces = np.zeros((0, len(self._posterior.objective.strengths)))  # by pair
 
     @property
     def pair_count(self) -> int:
@@ -72,9 +75,16 @@ class Probes:
         return self._posterior
 
     def draw_pairs(self, pair_count: int) -> Steps[None]:
-        """Add pairs until there are `pair_count`, or all."""
+        """Add pairs until there are `pair_count`, or all.
+
+        The errors of rounded probes do not cancel as more pairs are drawn, so many replace them.
+        """
+        rounded_limit = min(_ROUNDED_PAIR_COUNT, _ROUNDED_SHARE * self._basis.pair_count)
+        if self.pair_count <= rounded_limit < pair_count:
+            self._clear_samples()
+        bits = _FIRST_PRECISION_BITS if pair_count <= rounded_limit else PRECISION_BITS
         for probes in self._basis.iterate_batches(self.pair_count, pair_count, self._batch_size):
-            yield from self._add_batch(probes)
+            yield from self._add_batch(probes, bits)
 
     def correct_posterior(self) -> Posterior:
         dense = self._sums[: self._structure.dense_count] / self.pair_count
@@ -149,7 +159,8 @@ class Probes:
             counts.append(min(counts[-1] * 3 // 2, self._basis.pair_count))
         return min(counts, key=count_solutions)
 
-    def _add_batch(self, probes: FloatArray) -> Steps[None]:
+    def _add_batch(self, probes: FloatArray, bits: int) -> Steps[None]:
+        """`bits` is the precision of the first two products."""
         curvature, pair_count = self.curvature, probes.shape[1] // 2
         part, count = curvature.one_way.parts[curvature.index], self._structure.dense_count
         objective = curvature.objective
@@ -159,7 +170,6 @@ class Probes:
         if curvature.information.heavy:
             starts = part.solve_levels(right_sides)
             completed_start = curvature.extend_by_completion(starts)
-        bits = _FIRST_PRECISION_BITS if self.pair_count < _ROUNDED_PAIR_COUNT else PRECISION_BITS
         extended = yield from curvature.extend_vectors(starts, bits)
         products = yield from curvature.multiply_block(extended, bits)
         limits = _LAST_STEP_SHARE * pair_count * self._inverse_diagonal
