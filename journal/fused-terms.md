@@ -21,7 +21,7 @@ differences, but the certificate would have to cover every subset of a tied grou
 | **Forward selection of differences, then exchanges, on the free fit's covariance** | Chosen |
 
 On 200 random problems with 10 correlated differences and 4 groups, the search found the best choice in 96.5%. It reached 99.8% of the best decrease of the deviance on
-average, and 87% at worst. The free fit has a ridge of 0.003 claims, so that a level without claims has an estimate with a large variance, and merges first.
+average, and 87% at worst. [Branch and bound](bugs/estimation/groups-not-the-best.md) now follows it. The free fit has a ridge of 0.003 claims, so that a level without claims has an estimate with a large variance, and merges first.
 
 A chosen group is a set of differences with an infinite kink. Sharing one parameter among cells would give valid-looking standard errors, which selection makes too
 small, and every reader of a design would have to learn about it. Folds are refused, since the groups have seen their rows.

@@ -128,7 +128,7 @@ def test_path_of_alpha_starts_with_one_group():
     assert 4 <= len(get_groups(result)) <= 12
 
 
-def test_selected_differences_are_nearly_the_best():
+def test_selected_differences_are_the_best():
     generator, shares = np.random.default_rng(0), []
     for _ in range(200):
         root = np.diff(np.diag(generator.uniform(0.3, 2, 11)), axis=0)
@@ -141,7 +141,18 @@ def test_selected_differences_are_nearly_the_best():
             for indices in itertools.combinations(range(10), 3)
         }
         shares.append(gains[tuple(select_differences(estimates, root, 3))] / max(gains.values()))
-    assert np.mean(shares) > 0.98
+    assert min(shares) > 1 - 1e-6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exact search has a work limit")
+def test_eight_groups_of_sixty_levels_are_the_best():
+    means = np.random.default_rng(12).normal(size=60).cumsum()
+    selected = select_differences(np.diff(means), np.diff(np.eye(60), axis=0), 7)
+    actual, expected = (
+        sum(part.var() * len(part) for part in np.split(means, np.add(indices, 1)))
+        for indices in (selected, [11, 15, 25, 32, 38, 54, 57])
+    )
+    assert actual <= expected
 
 
 @pytest.mark.parametrize(

@@ -10,6 +10,7 @@ from msgspec import structs
 from fewround.errors import RefusalError
 from fewround.model.design.design import Design, Term
 from fewround.model.design.fusion import index_fused_levels, needs_groups
+from fewround.model.design.predictor_bounds import IndexArray
 from fewround.passes.binding.levels import RowTotals
 from fewround.passes.pilot.sampling import Sampling
 from fewround.passes.pilot.settings import Settings
@@ -26,6 +27,9 @@ from fewround.protocol.exchange import Steps
 _FINAL_CHANGE = 1e-3  # of any predictor, in the last step of the free fit
 _SHAPE_TOLERANCE = 0.1  # in standard errors
 _SWEEP_LIMIT = 50
+# The exact search ends after so many entries of its matrices. A node also counts for its overhead.
+_WORK_LIMIT, _NODE_WORK = 2**24, 1000
+_TIE_SHARE = 1e-6  # a choice must lower the loss by more than rounding
 
 
 def choose_groups(
@@ -76,7 +80,7 @@ def _group_levels(design: Design, term: Term, step: NewtonStep) -> Term:
 
 
 def select_differences(estimates: FloatArray, root: FloatArray, count: int) -> list[int]:
-    """Return `count` ascending indices, of which no single exchange lowers the deviance.
+    """Return `count` ascending indices: the best, or ones that no single exchange improves.
 
     `root` times its transpose is the covariance of `estimates`.
     """
@@ -105,4 +109,41 @@ def select_differences(estimates: FloatArray, root: FloatArray, count: int) -> l
                 selected[position] = int(gains.argmax())
         if selected == previous:
             break
-    return sorted(selected)
+    return _search_subsets(estimates, root @ root.T, sorted(selected))
+
+
+def _search_subsets(estimates: FloatArray, covariance: FloatArray, best: list[int]) -> list[int]:
+    """Return `best` or a better choice of as many indices, by branch and bound.
+
+    Setting a difference to zero never lowers the deviance, so a partial choice bounds its loss.
+    """
+
+    def compute_loss(values: FloatArray, matrix: FloatArray) -> float:
+        return float(values @ np.linalg.solve(matrix, values))
+
+    indices, work = np.arange(len(estimates)), 0
+    tied = np.delete(indices, best)
+    limit = compute_loss(estimates[tied], covariance[np.ix_(tied, tied)]) * (1 - _TIE_SHARE)
+    # Each has the kept indices, the loss so far, and the undecided indices with their posterior.
+    nodes: list[tuple[list[int], float, IndexArray, FloatArray, FloatArray]]
+    nodes = [([], 0.0, indices, estimates, covariance)]
+    while nodes and (work := work + _NODE_WORK + nodes[-1][-1].size) < _WORK_LIMIT:
+        kept, loss, indices, values, matrix = nodes.pop()
+        tied_count = len(kept) + len(indices) - len(best)
+        if tied_count in (0, len(indices)):
+            loss += compute_loss(values, matrix) if tied_count else 0.0
+            if loss < limit:
+                best, limit = sorted(kept if tied_count else kept + indices.tolist()), loss
+            continue
+        losses = values**2 / matrix.diagonal()
+        if loss + np.partition(losses, tied_count - 1)[tied_count - 1] >= limit:
+            continue
+        position = int(losses.argmax())
+        is_other = indices != indices[position]
+        others, row = indices[is_other], matrix[position, is_other]
+        block, slopes = matrix[is_other][:, is_other], row / matrix[position, position]
+        if (tied_loss := loss + losses[position]) < limit:
+            tied_values = values[is_other] - slopes * values[position]
+            nodes.append((kept, tied_loss, others, tied_values, block - np.outer(slopes, row)))
+        nodes.append(([*kept, int(indices[position])], loss, others, values[is_other], block))
+    return best
