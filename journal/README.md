@@ -62,6 +62,8 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Wide factors](wide-factors.md) | Current |
 | [Standard errors of two wide factors](crossed-errors.md) | Current |
 | [Stationary strengths of wide fits](stationary-strengths.md) | Current |
+| [What replies reveal](revealed-rows.md) | Current |
+| [Estimates and tests that stay approximate](approximate-statistics.md) | Current |
 | [The table of combinations](combinations.md) | Current |
 | [One schema for each snapshot](dataset-schema.md) | Current, except that [One declared type, and one conversion](declared-column-types.md) replaces the implicit conversions |
 | [The meaning of a column, in Parquet and in CSV](input-types.md) | Current, except that [One schema for each snapshot](dataset-schema.md) replaces the discovery of types, and [Totals in CSV files](csv-totals.md) the search for totals |

@@ -17,6 +17,10 @@ A test may change only as far as a changed rule requires. Each entry names the t
   must fail its test, so that the files decide. The test still requires a gradient that is not finite where nothing was subtracted.
 - `programs/refit/test_delivery_parts.py`, `test_shared_exchanges_give_the_figures_of_separate_ones`: every new file now joins the pass of the parts, so the constant that
   separated small files is gone, and with it the further exchange of a refit without stored sums. It still requires equal figures, also `column_scales`, and one exchange less with stored sums.
+- `programs/wide/test_recomputation.py`, `test_search_that_has_stopped_early_is_found`: its stub of `check_stationary_strengths` returns an empty iterator, since that function can now run exchanges.
+- `programs/wide/test_fits.py`, `test_wide_and_dense_fits_of_one_model_agree`: the limit is 0.02 standard errors instead of 0.06, since both forms have the Laplace term.
+- `programs/penalties/test_smooth_terms.py`, `test_refusal_of_an_extreme_outlier_names_a_cap_that_works`: a claim-free outlier of 10⁸ in `s` now fits, so that case has moved to `test_distant_outlier_at_a_boundary_of_the_response_fits`.
+- `programs/penalties/test_fused_terms.py`, `test_selected_differences_are_the_best`: every choice must be the best, where the mean share of its gain had to exceed 98%.
 
 ## Commits
 

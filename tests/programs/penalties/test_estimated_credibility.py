@@ -59,6 +59,17 @@ def test_standard_deviation_of_sparse_levels_agrees_with_mgcv(regime, tolerance)
     assert actual == pytest.approx(MGCV_STANDARD_DEVIATIONS[regime], abs=tolerance)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only smooths have the Laplace term")
+def test_standard_deviation_of_single_claims_is_that_of_mgcv():
+    actual = estimate_standard_deviation(create_frame("tweedie", 2), **TWEEDIE)
+    assert actual == pytest.approx(MGCV_STANDARD_DEVIATIONS["tweedie"][2], abs=0.02)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gamma likelihood is wrong")
+def test_equal_levels_of_three_heavy_tailed_rows_have_no_variance():
+    assert estimate_standard_deviation(create_frame("pareto", 0, 0.0), **GAMMA) < 0.1
+
+
 def test_heavy_tail_is_not_mistaken_for_level_effects():
     """The REML dispersion alone gives 0.31, as mgcv does."""
     frames = [create_frame("lognormal", seed, 0.2, 60) for seed in range(6)]

@@ -1,6 +1,7 @@
 """`terms` at the strengths and active constraints of a fit, against dense computations."""
 
 import numpy as np
+import pandas as pd
 import pytest
 from formulaic import model_matrix
 from msgspec.structs import replace
@@ -166,6 +167,21 @@ def test_screen_tests_the_measurable_columns_of_a_sparse_pair():
     assert len(screen) == 3 and screen.p_value.between(1e-3, 1).all()
     with pytest.raises(RefusalError, match="nearly spans"):
         fewround.terms(fit, frame, list(screen.index))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the statistic's tail is not χ²")
+def test_screen_of_cells_with_under_one_claim_keeps_its_level():
+    generator, (first, second) = np.random.default_rng(0), np.divmod(np.arange(225), 15)
+    means, p_values = 0.5 * np.exp(3 * (first + second - 14) / 14), []
+    while len(p_values) < 100:
+        frame = pd.DataFrame({"a": first, "b": second, "n": generator.poisson(means)})
+        frame = frame[
+            (frame.groupby("a").n.transform("sum") > 0)
+            & (frame.groupby("b").n.transform("sum") > 0)
+        ]
+        fit = fewround.fit(frame, "n ~ C(a) + C(b)")
+        p_values.append(fewround.terms(fit, frame, interactions=True).terms.p_value.iloc[0])
+    assert min(p_values) > 1e-4
 
 
 def test_screen_omits_combined_and_large_pairs():

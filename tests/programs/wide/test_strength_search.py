@@ -191,3 +191,10 @@ def test_smooth_term_beside_levels_with_few_rows_has_one_result(response, is_cro
     rows["has_claim"] = 1 * (generator.logistic(size=len(rows)) < effects)
     model = create_nested_model(rows, response, "s(age)", is_crossed)
     assert verify_on_frame(check_wide_form(model), rows) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the forms end at two maxima")
+def test_smooth_term_with_two_maxima_has_one_result():
+    rows = create_sparse_rows(900, (150, 100), (1.5, 1.5))
+    rows = rows.assign(make=rows.vehicle // 20, age=(rows.age + 10) % 72)
+    check_wide_form(create_nested_model(rows, "has_claim", "s(age)", is_crossed=True))
