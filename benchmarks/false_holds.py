@@ -4,9 +4,13 @@ Each night appends a file. Some also restate an earlier one, some are committed 
 in an outage, and some arrive in a backlog. In the series with faults, the operator undoes each
 faulty night up to three nights later. A held result without a faulty row is a false hold, and is
 accepted. `delivery_limits.py` has the false alarms of the limits themselves, at full size.
+
+In two further series, each night rewrites its month to date, whose last day lacks its late claims.
+Half of the nights have no run, and the replaced files are retained or deleted.
 """
 
 import argparse
+import shutil
 import tempfile
 from collections import Counter
 from pathlib import Path
@@ -19,6 +23,8 @@ from fewround import Client, DeliveryWriter
 
 FIRST_ROW_COUNT = 200_000
 NIGHT_ROW_COUNT = 30_000
+MONTH_LENGTH = 10
+LATE_SHARE = 0.3
 EVENT_SHARES = {"restatement": 0.3, "outage": 0.15, "backlog": 0.15, "fault": 0.15}
 
 
@@ -97,6 +103,42 @@ def run_series(series, night_count, remedy):
     return counts
 
 
+def run_month_series(series, night_count, is_retained):
+    counts, backlog, days = Counter(), [], []
+    series.run_deliveries([series.write_delivery("first", FIRST_ROW_COUNT)])
+    for night in range(night_count):
+        rows, name = series.create_rows(NIGHT_ROW_COUNT // MONTH_LENGTH), f"night-{night}"
+        days = days if night % MONTH_LENGTH else []
+        reported = rows.assign(claims=series.generator.binomial(rows.claims, 1 - LATE_SHARE))
+        with DeliveryWriter(series.root, series.name, name, previous=series.previous) as writer:
+            writer.remove_files(f"{night // MONTH_LENGTH}/*", missing_ok=True)
+            table = pd.concat([*days, reported], ignore_index=True)
+            writer.write_table(table, str(night // MONTH_LENGTH))
+        days, backlog, series.previous = [*days, rows], [*backlog, writer.path], name
+        if not is_retained:
+            shutil.rmtree(series.root / "_retained", ignore_errors=True)
+        event = series.generator.choice(["backlog", "outage", "run", "run"])
+        if event == "outage":
+            series.client.commit_dataset(series.name, delivery=backlog)
+        elif event == "run":
+            result = series.run_deliveries(backlog)
+            counts["runs of correct rows"] += 1
+            if result["status"] != "published":
+                counts["false holds"] += 1
+                series.client.accept_job(result["job_id"])
+        backlog = backlog if event == "backlog" else []
+    return counts
+
+
+SERIES_KINDS = {
+    "no-fault": (run_series, None),
+    "revert": (run_series, "revert"),
+    "correction": (run_series, "correction"),
+    "retained-month": (run_month_series, True),
+    "overwritten-month": (run_month_series, False),
+}
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--series", type=int, default=10, help="of each kind")
@@ -108,12 +150,12 @@ def main():
         run_command("cluster", "up", data_directory.parent, "--state-dir", state_directory)
         try:
             client = Client(state_directory / "cluster.json")
-            for remedy in (None, "revert", "correction"):
+            for kind, (run, setting) in SERIES_KINDS.items():
                 counts = Counter({"false holds": 0})
                 for seed in range(arguments.series):
-                    series = Series(client, data_directory, f"{remedy}-{seed}", seed)
-                    counts.update(run_series(series, arguments.nights, remedy))
-                print(f"{remedy or 'no fault'}: {dict(counts)}", flush=True)
+                    series = Series(client, data_directory, f"{kind}-{seed}", seed)
+                    counts.update(run(series, arguments.nights, setting))
+                print(f"{kind}: {dict(counts)}", flush=True)
         finally:
             run_command("cluster", "down", "--state-dir", state_directory)
 

@@ -54,8 +54,9 @@ A missing figure counted as 0, and a new month was scored as the latest one, whi
 | Wide factors | Conjugate gradients on the dense terms and one factor's levels. Two factors take a step each, without their cross table, so the dense change counts twice |
 | A new month | The step uses the levels of the present rows |
 | An update | The earlier model is bound to the present rows, in [optional exchanges](diluted-deliveries.md#the-design), which cannot refuse the job |
-| Several removals | The removed files are read. One removal may lack its files, since the total is known |
+| Several removals | The removed files are read. The total of the unread ones is known, so one of them is exact. Of several, each has the larger change of having made all of them or none. A null for those was tried first, and held each correct restatement of a producer that overwrites its files |
 | A restatement of a restatement | No id shows which removed file a new one replaces, so such a chain has one joint figure |
 | A backlog | Each delivery's record lists its removals |
 
 In `test_delivery_rates.py`, each of these figures is within 20% of a real refit with only that delivery. One that is still missing is null, and holds its delivery.
+Two unread removals whose effects cancel exactly still hide each other, since no component has their rows.

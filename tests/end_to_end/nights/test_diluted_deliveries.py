@@ -119,6 +119,17 @@ def test_small_faulty_file_that_is_overwritten_before_its_commit_is_held(portfol
     portfolio.run("--delivery", *paths, exit_code=3)
 
 
+def test_delivery_that_a_mistaken_update_has_excluded_is_judged_again(portfolio):
+    name = portfolio.get_name("a")
+    portfolio.run_delivery("1", create_rows(1, 60_000))
+    portfolio.client.update_model(name, "claims ~ 1", where="record < 2e7", max_rate_change=0.05)
+    portfolio.run_delivery("2", FAULTY_ROWS["claims"], exit_code=3)
+    portfolio.client.update_model(name, FORMULA, where=None)
+    rows = pd.concat([FAULTY_ROWS["claims"], create_rows(3, 12_000)])
+    result = portfolio.run_delivery("3", rows, remove=["2"], exit_code=3)["a"]
+    assert list_causes(result) == ["2"]
+
+
 def test_invalid_replaced_file_refuses_no_run(portfolio):
     portfolio.run_delivery("1", create_rows(1, 60_000))
     paths = [
@@ -174,7 +185,7 @@ def test_run_waits_for_unreachable_retained_files(tmp_path):
         client.commit_dataset(portfolio.dataset, delivery=paths)
         cluster.kill("a")
         result = portfolio.run("--snapshot", "latest", "--delay-timeout", "1", exit_code=75)["a"]
-        assert "need its retained files" in result["message"]
+        assert "need retained files" in result["message"]
         run, job_id = start_delayed_run(portfolio)
         client.cancel_job(job_id)
         assert client.wait_for_run(run)["results"][0]["status"] == "failed"

@@ -1,5 +1,7 @@
 """Deliveries whose effects hide each other. The README lists the expected failures."""
 
+import shutil
+
 import pandas as pd
 import pytest
 
@@ -124,3 +126,31 @@ def test_correct_delivery_that_is_judged_with_a_faulty_one_is_free_after_its_rev
         portfolio.run_delivery("faulty", remove=["2"], exit_code=3)
     portfolio.client.revert_delivery(portfolio.dataset, "faulty")
     assert run_last_night(portfolio, 1500) == "published"
+
+
+@pytest.mark.parametrize("commits", ["each", "backlog", "deleted files"])
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_restatements_behind_a_hold_are_judged_alone(portfolio, commits, is_faulty):
+    for name in ("0a", "0b"):
+        portfolio.commit_delivery(name, create_rows(ord(name[1]), 15_000))
+    publish_history(portfolio)
+    portfolio.run_delivery("2", create_distorted_rows(2, 60_000, A=2, B=1, C=0), exit_code=3)
+    rows = create_distorted_rows(3, 15_000, A=1 + is_faulty, B=1, C=1 - is_faulty)
+    paths = [portfolio.deliver("3", rows, ["0a"]), portfolio.deliver("4", create_rows(4), ["0b"])]
+    if commits != "backlog":
+        portfolio.client.commit_dataset(portfolio.dataset, delivery=paths.pop(0))
+    if commits == "deleted files":
+        shutil.rmtree(portfolio.root / "_retained")
+    result = portfolio.run("--delivery", *paths, exit_code=3)["a"]
+    assert list((result["hold"] or {}).get("deliveries", ())) == ["3"] * is_faulty
+    portfolio.client.revert_delivery(portfolio.dataset, "2")
+    assert run_last_night(portfolio, 300_000) == ("held" if is_faulty else "published")
+
+
+def test_rows_that_only_the_updated_model_can_fit_refuse_no_job(portfolio):
+    name = portfolio.get_name("a")
+    publish_history(portfolio)
+    portfolio.client.update_model(name, "claims ~ 1", where="claims >= 0")
+    portfolio.run_delivery("2", create_rows(2).eval("claims = claims - (age < 20)"), exit_code=3)
+    fit = portfolio.client.get_model_fit(name, "2")
+    assert (fit.verify(), fit.result.changes.delivery_rate_changes) == ([], {"": None})

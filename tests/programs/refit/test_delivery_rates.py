@@ -61,7 +61,7 @@ def test_removal_counts_only_for_its_delivery():
 
 
 @pytest.mark.parametrize("retained", ["ab", "a", ""])
-def test_several_removals_need_the_files_of_all_but_one(retained):
+def test_several_removals_are_exact_with_the_files_of_all_but_one(retained):
     removed = {"a": create_distorted_rows(12_000, 1), "b": create_distorted_rows(5000, 2, 1)}
     new = {name: create_policies(9000, seed) for seed, name in enumerate("abc", 3)}
     previous = fit_claims(frame=pd.concat([OLD, *removed.values()], ignore_index=True))
@@ -74,7 +74,11 @@ def test_several_removals_need_the_files_of_all_but_one(retained):
     for name in new:
         rows = pd.concat([OLD, *(removed[x] for x in removed if x != name)], ignore_index=True)
         change = pytest.approx(compute_exact_change(previous, {name: new[name]}, rows), rel=0.2)
-        expected[name] = change if retained or name == "c" else None
+        expected[name] = change
+    if not retained:  # either may have made both removals
+        expected |= {
+            x: pytest.approx(compute_exact_change(previous, {x: new[x]}), rel=0.2) for x in "ab"
+        }
     assert document["changes"]["delivery_rate_changes"] == expected
 
 
@@ -127,7 +131,15 @@ def test_deliveries_that_cancel_are_measured_only_behind_a_hold(is_held):
     assert [item.name for item in exchanges].count("delivery_rates") == 4 * is_held
 
 
-@pytest.mark.parametrize("settings", [{}, {"where": "age > 40"}], ids=["terms", "rows"])
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {},
+        {"where": "age > 40"},
+        {"formula": "I(claims - 1) ~ 1", "family": "gaussian", "exposure": None},
+    ],
+    ids=["terms", "rows", "response"],
+)
 def test_delivery_is_measured_under_the_model_before_an_update(settings):
     previous, new = fit_claims(), {"new": create_distorted_rows(12_000, 1)}
     model = {"formula": "claims ~ 1", "exposure": "exposure", **settings}

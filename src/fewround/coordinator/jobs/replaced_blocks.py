@@ -50,9 +50,9 @@ class ReplacedBlocks:
             if run.has_lost_blocks or error.reason.code == "unreadable_block":
                 return None
             message = (
-                "A delivery that this model has missed was replaced by a later one, and the limits "
-                "need its retained files. No worker that answers has them. Restart or retire the "
-                "absent workers, and repeat the run."
+                "To judge each delivery since the previous result alone, the limits need retained "
+                "files that no answering worker has. Restart or retire the absent workers, and "
+                "repeat the run."
             )
             raise RefusalError(error.reason.code, message, error.reason.terms) from None
         finally:

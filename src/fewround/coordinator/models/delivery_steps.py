@@ -26,14 +26,14 @@ def divide_step(step: Step, superseded: Sequence[DeliveryRecord]) -> list[Step]:
     transient: dict[str, int] = {}  # the present blocks that a later delivery removes
     returning: set[str] = set()  # the absent blocks that a later delivery adds again
     for record in superseded:
-        own_removed = dict(step.removed) if record.removed_ids is None else {}
-        for key in list_ids(record.removed_ids or b""):
+        own_removed = {**step.removed, **transient} if record.removed_ids is None else {}
+        for key in _list_ids(record.removed_ids or b""):
             if key in transient or key in removed:
                 own_removed[key] = (transient if key in transient else removed).pop(key)
             else:
                 returning.add(key)
         row_counts = np.frombuffer(record.added_row_counts, ROW_COUNT_TYPE).tolist()
-        ids, own_added = list_ids(record.added_ids), {}
+        ids, own_added = _list_ids(record.added_ids), {}
         for key, row_count in zip(ids, row_counts or [UNKNOWN_ROW_COUNT] * len(ids), strict=True):
             if key in step.added:
                 own_added[key] = step.added[key]
@@ -44,7 +44,7 @@ def divide_step(step: Step, superseded: Sequence[DeliveryRecord]) -> list[Step]:
     return [*steps, step._replace(added=added, removed=removed | transient)]
 
 
-def list_ids(packed: bytes) -> list[str]:
+def _list_ids(packed: bytes) -> list[str]:
     return unpack_ids(np.frombuffer(packed, ID_TYPE))
 
 

@@ -145,7 +145,6 @@ class Importer:
         for name in names:
             if delivery := dataset.deliveries.get(name):
                 causes[name] = delivery.snapshot
-                causes |= await self._lineage.list_overwriting_deliveries(dataset.name, delivery)
             elif snapshot and name not in held_names:
                 causes |= list_new_deliveries(dataset, "", snapshot)
         return causes

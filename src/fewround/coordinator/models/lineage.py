@@ -15,9 +15,8 @@ from fewround.coordinator.models.delivery_steps import (
     find_dilutions,
     find_successors,
     group_deliveries,
-    list_ids,
 )
-from fewround.coordinator.models.holds import ChangeTrace, Step, is_suspended
+from fewround.coordinator.models.holds import ChangeTrace, Step, compute_model_digest, is_suspended
 from fewround.datasets.globs import match_globs
 from fewround.lru import LruCache
 from fewround.programs.refit.delivery_groups import DeliveryGroup
@@ -163,11 +162,13 @@ class Lineage:
     def _list_judged_deliveries(
         self, dataset: DatasetRecord, previous: str, snapshot: str, model: str | None
     ) -> Collection[str]:
-        """Return those of the model's last held result between `previous` and `snapshot`."""
-        sequence = dataset.snapshots[snapshot].sequence
-        for result in reversed(records.list_results(self._repository, model) if model else ()):
+        """Return those of the last held result before `snapshot` that has the present `model`."""
+        if not (record := records.find_model(self._repository, model or "")):
+            return ()
+        sequence, digest = dataset.snapshots[snapshot].sequence, compute_model_digest(record)
+        for result in reversed(records.list_results(self._repository, record.name)):
             is_earlier = result.snapshot in dataset.snapshots and result.position[0] < sequence
-            if is_earlier and result.status == "held":
+            if is_earlier and (result.status, result.model_digest) == ("held", digest):
                 return list_new_deliveries(dataset, previous, result.snapshot)
         return ()
 
@@ -199,20 +200,6 @@ class Lineage:
             )
             for change, trace in traces.items()
         ]
-
-    async def list_overwriting_deliveries(
-        self, name: str, delivery: DeliveryRecord
-    ) -> dict[str, str]:
-        """Return the snapshot of each later delivery of its backlog, if that lacks its blocks."""
-        dataset, key = self._repository.datasets[name], delivery.snapshot
-        if not delivery.is_superseded:
-            return {}
-        step = (await self._load_steps(dataset, [key]))[key]
-        if step.added.keys() >= set(list_ids(delivery.added_ids)):
-            return {}
-        backlog = list_new_deliveries(dataset, "", key).keys() & dataset.deliveries.keys()
-        later = (x for x in sorted(backlog) if dataset.deliveries[x].sequence > delivery.sequence)
-        return dict.fromkeys(later, key)
 
     async def list_holds(self, name: str, snapshot: str) -> list[HoldRecord]:
         """Return the open holds, of any model, whose changes `snapshot` may have."""

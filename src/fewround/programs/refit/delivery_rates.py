@@ -37,7 +37,7 @@ def add_delivery_rates(
     is_ambiguous = any(item.is_held or item.dilution for item in groups.values()) or (
         is_broken and bool(groups or fit.model.list_changed_options(previous.model))
     )
-    if not is_ambiguous or bound is None or changes.rate_change is None or not new_blocks:
+    if not is_ambiguous or bound is None or not new_blocks:
         return changes
     new_ids = frozenset(block.id for block in new_blocks)
     measured = yield from run_optional_steps(_measure_groups(previous, fit, new_ids, groups))
@@ -58,7 +58,10 @@ def _omit_infinity(value: float) -> float | None:
 def _measure_groups(
     previous: SavedFit, fit: FitResult, new_ids: frozenset[str], groups: Mapping[str, DeliveryGroup]
 ) -> Steps[dict[str, float]]:
-    """The previous estimate is optimal for its own rows, so one removal needs none of its files."""
+    """The previous estimate is optimal for its own rows, which gives the total of unread removals.
+
+    If several deliveries share that total, each has the larger change of having all of it or none.
+    """
     steps = yield from prepare_steps(previous, fit)
     if (total := (yield from steps.sum_blocks(None))) is None:
         return {}
@@ -85,11 +88,17 @@ def _measure_groups(
             values[name] = 0.0
             continue
         own = own or (yield from steps.sum_blocks(new_ids & {*group.block_ids, *group.chain_ids}))
-        if own and unread == {name}:
-            values[name] = yield from steps.measure_change(None, known.add(own), total)
-        elif own and name not in unread:
+        if own is None:
+            continue
+        figures = []
+        if name in unread:
+            information = before.information - group.removed_share * total.information
+            after = Sums(known.gradient, information).add(own)
+            figures.append((yield from steps.measure_change(None, after, total)))
+        if unread != {name}:
             after = before.add(own.add(removals[name], -1) if name in removals else own)
-            values[name] = yield from steps.measure_change(before, after, total)
+            figures.append((yield from steps.measure_change(before, after, total)))
+        values[name] = max(figures)
     for name, dilution in estimated:  # its rows may cause the whole change of its successors
         successors = (
             x for x in groups if not dilution.successor_ids.isdisjoint(groups[x].block_ids)
