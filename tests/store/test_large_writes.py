@@ -1,5 +1,6 @@
 """Records and writes that exceed one request to etcd."""
 
+import asyncio
 import random
 
 import msgspec
@@ -81,3 +82,32 @@ async def test_many_large_records_are_saved_and_replaced_in_one_write(create_sto
     async with open_repository(store) as repository:
         assert repository.jobs == {job.job_id: job for job in statuses}
         assert len(await read_entries(store, "jobs/")) == 2 * 90
+
+
+@pytest.mark.parametrize("ending", ["complete", "cancelled", "abandoned", "crashed"])
+@run_in_event_loop
+async def test_other_writes_pass_between_the_transactions_of_a_large_result(create_store, ending):
+    store, result = create_store(), random.Random(0).randbytes(8_000_000)
+    async with open_repository(store) as repository:
+        await repository.save_job(status := create_status("large", "running"), SUBMISSION)
+        saving = asyncio.create_task(repository.finish_job(create_status("large"), result))
+        while not (saving.done() or repository._store.head.staged_prefixes):
+            await asyncio.sleep(0)
+        await repository.finish_job(create_status("small"), b"{}")
+        assert repository.jobs["large"].status == "running"
+        if ending == "cancelled":
+            await repository.finish_job(replace(status, status="cancelled"), result := b"{}")
+        elif ending != "complete":
+            saving.cancel()
+        await asyncio.gather(saving, return_exceptions=True)
+        await repository._stage_result(create_status("small"), None)  # it follows any open write
+        if ending == "abandoned":
+            await repository.delete_job("small")
+            assert await read_entries(store, "results/") == {}
+        verify_entries(await read_entries(store))
+    async with open_repository(store) as repository:
+        if ending in ("abandoned", "crashed"):
+            assert await read_entries(store, "results/large/") == {}
+        else:
+            assert await repository.load_result("large") == result
+            assert len(await read_entries(store, "results/large/")) == len(result) // 2**18 + 1

@@ -58,6 +58,16 @@ _WINDOW_LOG = 27  # 128 MiB: a round's block lists match those of the round befo
 _Record = TypeVar("_Record")
 
 
+class StagedBlob:
+    """A blob whose first chunks are saved between other writes, before the one that uses it."""
+
+    def __init__(self, prefix: str, blob: bytes) -> None:
+        self.prefix, self.blob = prefix, blob
+        self.groups = group_entries(split_blobs({prefix: blob}))  # the unsaved ones
+        self.saved_keys: set[str] = set()
+        self.is_abandoned = False  # the next write then deletes its chunks
+
+
 class FencedStore:
     """Reads and writes that fail once the leadership under which they began has ended."""
 
@@ -72,6 +82,7 @@ class FencedStore:
         self._number = store.leadership_number
         self._last_revisions: dict[str, int] = {}
         self._overflow_prefixes: dict[str, str] = {}  # of the records read or written, by key
+        self._staged_blobs: dict[str, StagedBlob] = {}  # by prefix; only writes change it
         self._unchecked_records: dict[str, bytes] = {}  # read in a format without checksums
 
     @classmethod
@@ -211,6 +222,24 @@ class FencedStore:
         if request and is_effect:
             request.is_pending = False
 
+    async def stage_chunks(self, staged: StagedBlob) -> bool:
+        """Write one transaction of `staged`, and return whether to go on. It counts as a `write`.
+
+        A later `write` of that blob omits the saved chunks, unless they were deleted meanwhile.
+        """
+        if staged.is_abandoned or not (chunks := next(staged.groups, None)):
+            return False
+        await self._delete_unused_blobs({staged.prefix: staged.blob})
+        if staged.is_abandoned:
+            return False
+        self._staged_blobs[staged.prefix] = staged
+        try:
+            await self._write_transaction(chunks)
+        except StoreFullError:  # `write` makes room, or reports it
+            return False
+        staged.saved_keys.update(chunks)
+        return True
+
     def check_unanswered(self, receipt_id: str) -> None:
         if receipt_id in self.receipts:
             raise ConflictError(
@@ -234,13 +263,16 @@ class FencedStore:
         values, overflow = _encode_records(records)
         blobs = {**blobs, **overflow}
         replaced = {x: self._overflow_prefixes[x] for x in values if x in self._overflow_prefixes}
-        *staged, last = group_entries(split_blobs(blobs), sum(map(len, values.values())))
+        await self._delete_unused_blobs(blobs)
+        continued = [self._staged_blobs.pop(x) for x in blobs.keys() & self._staged_blobs.keys()]
+        saved_keys = {key for item in continued for key in item.saved_keys}
+        unsaved = (chunk for chunk in split_blobs(blobs) if chunk[0] not in saved_keys)
+        *staged, last = group_entries(unsaved, sum(map(len, values.values())))
         if last and len(last) + len(values) > MAXIMUM_WRITE_KEY_COUNT:
             staged, last = [*staged, last], {}
         deletions = [key for key in deleted_prefixes if not key.startswith(BLOB_PREFIXES)]
         unused = [*(x for x in deleted_prefixes if x.startswith(BLOB_PREFIXES)), *replaced.values()]
         free_count = max(_MAXIMUM_OPERATION_COUNT - len(last) - len(values) - len(deletions), 0)
-        await self._delete_staged_blobs()
         try:
             for chunks in staged:
                 await self._write_transaction(chunks, staged_prefixes=tuple(blobs))
@@ -260,8 +292,18 @@ class FencedStore:
             del self._overflow_prefixes[key]
         self._overflow_prefixes |= index_overflow_prefixes(overflow)
 
+    async def _delete_unused_blobs(self, new_blobs: Mapping[str, bytes]) -> None:
+        """Also abandon each staged blob whose prefix has another content in `new_blobs`."""
+        for prefix, staged in list(self._staged_blobs.items()):
+            staged.is_abandoned |= new_blobs.get(prefix, staged.blob) is not staged.blob
+            if staged.is_abandoned:
+                del self._staged_blobs[prefix]
+        await self._delete_staged_blobs()
+
     async def _delete_staged_blobs(self) -> None:
-        while prefixes := self.head.staged_prefixes:
+        while prefixes := tuple(
+            x for x in self.head.staged_prefixes if x not in self._staged_blobs
+        ):
             await self._write_transaction(
                 {},
                 prefixes[:MAXIMUM_WRITE_KEY_COUNT],
@@ -281,7 +323,7 @@ class FencedStore:
         head = replace(
             self.head,
             revision=self.head.revision + 1,
-            staged_prefixes=staged_prefixes,
+            staged_prefixes=(*staged_prefixes, *self._staged_blobs),
             written_at=time.time(),
             audit_line=next(iter(audit_lines), None),
             further_audit_lines=tuple(audit_lines[1:]),

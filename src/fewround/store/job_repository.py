@@ -19,7 +19,7 @@ from fewround.store.client_requests import (
     compute_receipt_id,
     get_pending_request,
 )
-from fewround.store.fenced_store import FencedStore, compress_blob
+from fewround.store.fenced_store import FencedStore, StagedBlob, compress_blob
 from fewround.store.interface import (
     MAXIMUM_WRITE_BYTES,
     ConflictError,
@@ -235,7 +235,19 @@ class JobRepository(RecordRepository):
         """
         # A result this large is mostly covariance digits, for which level 1 is faster and smaller.
         level = 1 if len(result) > 2**21 else 3
-        await self._write_result(status, result, await compress_blob(result, level), assignments)
+        staged = StagedBlob(f"{RESULT_PREFIX}{status.job_id}/", await compress_blob(result, level))
+        try:  # other writes pass between the transactions of a large result
+            while len(staged.blob) > MAXIMUM_WRITE_BYTES and await self._stage_result(
+                status, staged
+            ):
+                pass
+            await self._write_result(status, result, staged.blob, assignments)
+        finally:
+            staged.is_abandoned = True
+
+    @serialize_write
+    async def _stage_result(self, status: JobStatus, staged: StagedBlob) -> bool:
+        return not self._is_final(status.job_id) and await self._store.stage_chunks(staged)
 
     @serialize_write
     async def _write_result(
