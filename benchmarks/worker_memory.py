@@ -142,7 +142,8 @@ def run_clients(config, client_count, row_count):
             try:
                 fit = client.fit(DATASET, formula, exposure="exposure", delay_timeout=10)
             except RefusalError as error:  # the night has overwritten files of its snapshot
-                assert error.reason.code == "unreachable_blocks", error
+                assert error.reason.code in ("unreachable_blocks", "uncommitted_changes"), error
+                time.sleep(1)
             else:
                 assert fit.document["row_count"] == row_count, fit.document["row_count"]
                 fit_count += 1

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from fewround.passes.pilot.sampling import Sampler, Sampling, Subsample
 from fewround.passes.pilot.summary import SummaryRequest
 from fewround.resources import measure_private_bytes
+from fewround.segments.derived import load_derived
 from fewround.worker import engine, working_memory
 from fewround.worker.priority import CoreQueue
 from tests.support.segment_workers import ROW_COUNT, SegmentWorker, count_resident_bytes
@@ -159,6 +161,18 @@ async def test_table_is_charged_beside_the_measured_memory(create_worker):
     with worker.engine._segments.reserve_tables(2**22):
         assert worker.reader.cache.capacity_bytes == capacity_bytes - 2**22
     assert worker.reader.cache.capacity_bytes == capacity_bytes
+
+
+@run_in_event_loop
+async def test_shortage_that_no_task_explains_evicts_the_values_of_segments(create_worker):
+    used_bytes = 0
+    worker = create_worker(2**20, lambda: used_bytes)
+    await worker.run_job(worker.write_months([0], [0]))
+    (opened,), compute = worker.engine._segments._open.values(), Mock(return_value=b"")
+    for used_bytes, expected_count in ((0, 1), (0, 1), (2**30, 2), (2**30, 2)):  # noqa: B007
+        worker.engine._working_memory.update_charge()
+        load_derived(opened.segment, "key", compute)
+        assert compute.call_count == expected_count
 
 
 def test_private_bytes_include_an_array_once_it_is_written():

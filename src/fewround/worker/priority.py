@@ -102,6 +102,10 @@ class CoreQueue:
         with self._lock:
             return len({entry.scan for entry in self._entries if entry.scan}) > 1
 
+    def count_started_entries(self) -> int:
+        with self._lock:
+            return sum(entry.has_started for entry in self._entries)
+
     def set_memory_shortage(self, has_shortage: bool) -> None:
         with self._lock:
             if has_shortage != self._has_memory_shortage:

@@ -20,6 +20,7 @@ from fewround.worker.priority import CoreQueue
 from fewround.worker.segments.cache import SegmentCache
 
 _MEASUREMENT_INTERVAL_SECONDS = 0.05
+_USUAL_TASK_COUNT = 2  # of a job, and of paused idle work
 _STEP_BYTES = 2**25  # of the charge, and of the growth between two evictions of working memory
 
 
@@ -83,11 +84,7 @@ class WorkingMemory:
             self._limit_cache()
             excess_bytes = self._measure_excess()
             if excess_bytes > self._tolerated_bytes:
-                while (excess_bytes := self._release_free_pages()) > 0:
-                    if not self._row_caches.evict_caches():
-                        clear_derived_values()
-                        excess_bytes = self._release_free_pages()
-                        break
+                excess_bytes = self._evict_working_memory()
                 self._tolerated_bytes = excess_bytes + _STEP_BYTES
             self._tolerated_bytes = max(min(self._tolerated_bytes, excess_bytes + _STEP_BYTES), 0)
             self._queue.set_memory_shortage(excess_bytes > 0)
@@ -99,6 +96,15 @@ class WorkingMemory:
         byte_count = measure_private_bytes() - self._initial_bytes
         byte_count += measure_available_bytes() // self._process_count
         self._account.limit_capacity(byte_count - byte_count % _STEP_BYTES)
+
+    def _evict_working_memory(self) -> int:
+        """Return the excess that remains. Paused tasks free theirs when they end."""
+        while (excess_bytes := self._release_free_pages()) > 0 and self._row_caches.evict_caches():
+            pass
+        if excess_bytes > 0 and self._queue.count_started_entries() <= _USUAL_TASK_COUNT:
+            clear_derived_values()  # last, since every job needs them
+            return self._release_free_pages()
+        return excess_bytes
 
     def _release_free_pages(self) -> int:
         """Return the excess that remains."""
