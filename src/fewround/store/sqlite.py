@@ -22,7 +22,7 @@ from fewround.store.interface import (
     StoreUnavailableError,
     get_prefix_stop,
 )
-from fewround.store.sqlite_reserve import DiskReserve, is_disk_full
+from fewround.store.sqlite_reserve import DiskReserve
 
 DATABASE_NAME = "store.sqlite"
 _RESTORE_MARGIN_BYTES = 8 * 2**20  # for the reserve and the write-ahead log
@@ -171,7 +171,7 @@ class SqliteStore:
             try:
                 await asyncio.to_thread(self._write_with_reserve, values, prefixes, use_reserve)
             except (sqlite3.Error, OSError) as error:
-                if is_disk_full(error):
+                if await asyncio.to_thread(self._reserve.is_disk_full, error):
                     raise StoreFullError(
                         f"The disk of the store {self._path} is full. Nothing was written. "
                         "Free disk space, or remove old jobs with `fewround delete JOB`."
@@ -224,7 +224,7 @@ class SqliteStore:
         try:
             return self._commit_changes(values, prefixes)
         except sqlite3.Error as error:
-            if not is_disk_full(error):
+            if not self._reserve.is_disk_full(error):
                 raise
         self._reserve.run_operation(self._restart_log)
         if use_reserve:

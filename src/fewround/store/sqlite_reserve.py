@@ -6,6 +6,7 @@ import sqlite3
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from tempfile import TemporaryFile
 from typing import TypeVar
 
 # More than a checkpoint can add to the database: 256 pages of log and one write, 2 MiB together.
@@ -40,15 +41,24 @@ class DiskReserve:
             try:
                 return operation()
             except sqlite3.Error as error:
-                if not (is_disk_full(error) and (size := self._read_size())):
+                if not (self.is_disk_full(error) and (size := self._read_size())):
                     raise
             os.truncate(self._path, max(size - _STEP_BYTES, 0))
 
+    def is_disk_full(self, error: sqlite3.Error | OSError) -> bool:
+        """SQLite reports an exceeded disk quota like any failed write, so a write tests for it."""
+        if isinstance(error, OSError):
+            return error.errno in (errno.ENOSPC, errno.EDQUOT)
+        if (code := getattr(error, "sqlite_errorcode", None)) != sqlite3.SQLITE_IOERR_WRITE:
+            return code in _SPACE_ERROR_CODES
+        try:
+            with TemporaryFile(dir=self._path.parent) as file:
+                file.write(os.urandom(_STEP_BYTES))
+                file.flush()
+                os.fsync(file.fileno())
+        except OSError as write_error:
+            return self.is_disk_full(write_error)
+        return False
+
     def _read_size(self) -> int:
         return self._path.stat().st_size if self._path.exists() else 0
-
-
-def is_disk_full(error: sqlite3.Error | OSError) -> bool:
-    if isinstance(error, OSError):
-        return error.errno in (errno.ENOSPC, errno.EDQUOT)
-    return getattr(error, "sqlite_errorcode", None) in _SPACE_ERROR_CODES
