@@ -17,7 +17,10 @@ from fewround.protocol.exchange import Steps, run_exchange
 # The term is summed again after this change of a strength's degrees of freedom: an absolute part,
 # and a relative one.
 _STALE_DEGREES_OF_FREEDOM, _STALE_SHARE = 0.05, 0.02
-_PROBE_COUNT, _SOLUTION_TOLERANCE = 16, 1e-2
+_SOLUTION_TOLERANCE = 1e-2
+# The probes' noise grows with the degrees of freedom for each row, and so does their number.
+_MINIMUM_PROBE_COUNT, _PROBES_PER_LEVERAGE = 16, 512
+_MAXIMUM_ENTRY_COUNT = 2**20  # parameters times probes
 
 
 def renew_laplace_term(
@@ -68,24 +71,29 @@ def _compute_covariances(
     covariances[count:, 0] += np.concatenate(variances) / 2
     if exact is None:
         return covariances, None
-    left, right = yield from _sample_covariance_error(exact)
+    leverage = posterior.degrees_of_freedom / posterior.objective.dense.totals.observation_count
+    probe_count = min(int(_PROBES_PER_LEVERAGE * leverage), _MAXIMUM_ENTRY_COUNT // structure.size)
+    probe_count = max(probe_count, _MINIMUM_PROBE_COUNT)
+    left, right = yield from _sample_covariance_error(exact, probe_count)
     covariances += (left @ right[:count].T + right @ left[:count].T) / 2
     covariances[count:, 0] += np.einsum("ij,ij->i", left[count:], right[count:]) / 2
     first, second = (block.levels for block in structure.blocks)
     # The completion's solutions are 0 in one factor, so they add nothing between the factors.
-    left, right = left[count:, :_PROBE_COUNT], right[count:, :_PROBE_COUNT]
+    left, right = left[count:, :probe_count], right[count:, :probe_count]
     return covariances, np.block([[left[first], right[first]], [right[second], left[second]]])
 
 
-def _sample_covariance_error(exact: ExactCurvature) -> Steps[tuple[FloatArray, FloatArray]]:
+def _sample_covariance_error(
+    exact: ExactCurvature, probe_count: int
+) -> Steps[tuple[FloatArray, FloatArray]]:
     """Return L and R such that the mean of L R' is the exact inverse less the one-way completion.
 
     Their rows are the dense parameters, and then the effects of the levels.
     """
     structure, part = exact.objective.structure, exact.one_way.parts[exact.index]
-    right_sides, completed = np.zeros((2, structure.size, _PROBE_COUNT))
+    right_sides, completed = np.zeros((2, structure.size, probe_count))
     signs = np.random.default_rng(0).choice([-1.0, 1.0], right_sides[exact.parameters].shape)
-    right_sides[exact.parameters] = part.multiply_root(signs / math.sqrt(_PROBE_COUNT))
+    right_sides[exact.parameters] = part.multiply_root(signs / math.sqrt(probe_count))
     part.add_solution(right_sides, structure.dense_count, completed)
     extended = yield from exact.extend_vectors(completed[exact.parameters])
     solutions = yield from exact.solve(right_sides, _SOLUTION_TOLERANCE)
