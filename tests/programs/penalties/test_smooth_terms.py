@@ -396,3 +396,10 @@ def test_limit_on_a_strength_change_grows_after_many_limited_rounds(monkeypatch)
     rows = create_small_gamma_rows(1008)
     fit = fewround.fit(rows, "y ~ s(a) + s(b) + s(c)", family="gamma")
     assert (rows.y / np.asarray(fit.predict(rows))).mean() == pytest.approx(1, abs=1e-3)
+
+
+@pytest.mark.parametrize("seed", [1036, 1041])
+def test_strength_of_a_straight_curve_falls_without_its_limit(seed):
+    """Reversals have limited the change of the log strength of `s(a)`, which must fall by 8."""
+    fit = fewround.fit(create_small_gamma_rows(seed), "y ~ s(a) + s(b) + s(c)", family="gamma")
+    assert fit.result.manifest.diagnostics.round_count <= 24

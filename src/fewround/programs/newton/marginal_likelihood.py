@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from fewround.model.design.penalty import Penalty
+from fewround.model.design.penalty import Penalty, PenaltyGroup
 from fewround.programs.newton.bordered_information import BorderedInformation
 from fewround.programs.newton.penalized_step import PenalizedStep
 from fewround.programs.newton.strength_search import (
@@ -24,6 +24,23 @@ _STRENGTH_RANGE, _WEAK_STRENGTH = (1e-19, 1e5), 1e-13
 _REFINEMENT_COUNT = 2
 # In one round. Far below its information, the criterion of a redundant term is rounding error.
 _MAXIMUM_LOG_DECREASE = 32.0
+# A smooth term may gain these degrees of freedom for each unit of the limit on its change.
+_NEGLIGIBLE_DEGREES_OF_FREEDOM = 0.1
+
+
+def _find_negligible_logs(
+    step: PenalizedStep, groups: list[PenaltyGroup], radii: FloatArray
+) -> FloatArray:
+    """Return the log strength above which each smooth term is so straight that no limit is needed.
+
+    Its curves' degrees of freedom are then inversely proportional to the strength.
+    """
+    logs = np.full(len(groups), np.inf)
+    for index, (group, radius) in enumerate(zip(groups, radii, strict=True)):
+        limit = _NEGLIGIBLE_DEGREES_OF_FREEDOM * min(radius, 1.0)
+        if group.is_smooth and 0 < (total := step.degrees_of_freedom[group.indices].sum()) < limit:
+            logs[index] = math.log(group.strength * total / limit)
+    return logs
 
 
 class MarginalLikelihood(StrengthSearch):
@@ -61,7 +78,8 @@ class MarginalLikelihood(StrengthSearch):
         centers, radii = np.transpose(
             [(math.log(g.strength), g.log_change_limit) for g in previous.groups if g.is_estimated]
         )
-        lowest = centers - np.minimum(radii, _MAXIMUM_LOG_DECREASE)
+        lowest = np.minimum(centers - radii, _find_negligible_logs(step, groups, radii))
+        lowest = np.maximum(lowest, centers - _MAXIMUM_LOG_DECREASE)
         lower, upper, weak = (
             np.clip(means + math.log(share), lowest, centers + radii)
             for share in (*_STRENGTH_RANGE, _WEAK_STRENGTH)
