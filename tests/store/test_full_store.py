@@ -9,6 +9,7 @@ from functools import partial
 
 import pytest
 
+from fewround.coordinator.connections.worker_settings import WorkerSettings, list_drained_workers
 from fewround.store import etcd_space
 from fewround.store.etcd import EtcdStore
 from fewround.store.interface import StoreFullError
@@ -109,18 +110,35 @@ async def test_leader_compacts_old_revisions(empty_etcd, monkeypatch):
         assert await repository.load_result("job") == b"{}"
 
 
-@run_in_event_loop
-async def test_full_store_cancels_and_deletes_an_unfinished_job(create_store, monkeypatch):
+def simulate_full_store(monkeypatch):
     def raise_no_space(_):
         raise OSError(errno.ENOSPC, "No space left on device")
 
     async def reject_write(*_):
         raise StoreFullError("full")
 
+    monkeypatch.setattr(DiskReserve, "fill_file", raise_no_space)
+    monkeypatch.setattr(etcd_space.EtcdSpace, "admit_write", reject_write)
+
+
+@run_in_event_loop
+async def test_full_store_saves_the_refusal_of_a_saved_drain(create_store, monkeypatch):
+    async with open_repository(create_store()) as repository:
+        settings = WorkerSettings(repository)
+        await settings.save_draining("w0", True)
+        simulate_full_store(monkeypatch)
+        with pytest.raises(StoreFullError):
+            await settings.save_draining("w1", True)
+        await settings.save_refused_drain("w0", {"claims": ["part-0"]})
+        assert settings.draining_workers == {"w0"}
+        assert not list_drained_workers(repository)
+
+
+@run_in_event_loop
+async def test_full_store_cancels_and_deletes_an_unfinished_job(create_store, monkeypatch):
     async with open_repository(create_store()) as repository:
         await repository.save_job(create_status("job", "running"), SUBMISSION)
-        monkeypatch.setattr(DiskReserve, "fill_file", raise_no_space)
-        monkeypatch.setattr(etcd_space.EtcdSpace, "admit_write", reject_write)
+        simulate_full_store(monkeypatch)
         with pytest.raises(StoreFullError):
             await repository.finish_job(create_status("job"), b"{}")
         await repository.finish_job(create_status("job", "cancelled"), b"{}")

@@ -85,7 +85,11 @@ def list_path_matches(blocks: PackedBlocks[HeldBlock], globs: Sequence[str]) -> 
 
 @lru_cache(maxsize=_CACHED_PATTERN_COUNT)
 def _compile_globs(globs: tuple[str, ...]) -> Callable[[str], object]:
-    """Return a function whose result is true for a name that matches any of `globs`."""
-    names, patterns = frozenset(globs), map(translate, filter(_WILDCARD.search, globs))
-    match_pattern = re.compile("|".join(patterns) or "(?!)").match
+    """Return a function whose result is true for a name that matches any of `globs`.
+
+    Brackets match as a character class, and also as themselves, as in `band=[17, 25]/*`.
+    """
+    names, patterns = frozenset(globs), set(filter(_WILDCARD.search, globs))
+    patterns |= {pattern.replace("[", "[[]") for pattern in patterns}
+    match_pattern = re.compile("|".join(map(translate, patterns)) or "(?!)").match
     return lambda name: name in names or match_pattern(name)

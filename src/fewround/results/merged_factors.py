@@ -67,13 +67,17 @@ def _group_factors(design: Design) -> list[list[int]]:
         for factor in reversed(design.factors)
         if factor.missing_label is not None
     }
-    with_fallback = {item.expression for item in design.factors if has_declared_fallback(item)}
+    with_other_rule = {
+        item.expression
+        for item in design.factors
+        if has_declared_fallback(item) or not item.periods
+    }
     groups = defaultdict(list)
     for index, factor in enumerate(design.factors):
         label = factor.missing_label
         label = missing_labels.get(factor.expression) if label is None else label
-        # One table cannot score a later period both as the latest one and as the fallback.
-        has_two_rules = bool(factor.periods) and factor.expression in with_fallback
+        # One table cannot score a later period both as the latest one and as an unseen label.
+        has_two_rules = bool(factor.periods) and factor.expression in with_other_rule
         groups[factor.expression, label, has_two_rules].append(index)
     return [
         sorted(indices, key=lambda index: has_average_level(design, index))

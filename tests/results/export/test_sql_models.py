@@ -85,6 +85,19 @@ def test_terms_agree_with_predict(terms, check_query):
     check_query(fit.render_sql(), rows, expected)
 
 
+@pytest.mark.parametrize(
+    "terms",
+    [
+        "C(period(n, format='%n'), credibility=10) + area + C(n, credibility=50):area",
+        "period(n, format='%n') + area + C(n, credibility=50):area",
+        "period(n, format='%n') + C(n):x",
+    ],
+)
+def test_tables_score_a_later_period_by_the_rule_of_each_term(terms, check_query):
+    fit, rows = fewround.fit(TABLE, f"claims ~ {terms}"), vary_rows(TABLE, {"n": [8, 9]})
+    check_query(fit.render_sql(decimals=12), rows, predict_each_row(fit, rows), 1e-10)
+
+
 @pytest.mark.parametrize("link", ["logit", "probit", "cloglog"])
 def test_probability_is_accurate_in_both_tails(link, check_query):
     options = {"family": "binomial", "link": link, "exposure": "years", "offset": "x / 30"}

@@ -47,7 +47,7 @@ class WorkerSettings:
         return _get_record(self._repository).refused_drains.get(worker, {})
 
     async def save_refused_drain(self, worker: str, paths: dict[str, list[str]]) -> None:
-        """Empty `paths` delete the entry."""
+        """Empty `paths` delete the entry. It completes a saved drain, so it uses the reserve."""
         await _save_record(self._repository, self, {}, {worker: paths})
 
 
@@ -78,4 +78,5 @@ async def _save_record(
         zones=dict(settings.zones), draining_workers=draining, refused_drains=refused
     )
     if record != known:
-        await repository.write_records({WORKER_PREFIX + _RECORD_NAME: record})
+        records = {WORKER_PREFIX + _RECORD_NAME: record}
+        await repository.write_records(records, use_reserve=refused_drains is not None)
