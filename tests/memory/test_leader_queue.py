@@ -166,6 +166,23 @@ async def test_delayed_job_that_gave_up_its_memory_has_the_same_estimate(
 
 
 @run_in_event_loop
+async def test_finished_job_is_freed_without_a_garbage_collection(tmp_path, monkeypatch):
+    """A busy leader postpones full collections, and a large result has hundreds of megabytes."""
+    monkeypatch.setattr(service, "schedule_preparation", lambda *_: None)
+    async with run_worker(tmp_path) as cluster:
+        job_id = (await cluster.jobs.submit_job(create_submission("y ~ a"))).job_id
+        await wait_until(lambda: cluster.jobs.active[job_id].execution)
+        reference = weakref.ref(cluster.jobs.active[job_id].execution)
+        gc.disable()
+        try:
+            cluster.may_reply.set()
+            await load_document(cluster.jobs, job_id)
+            assert reference() is None
+        finally:
+            gc.enable()
+
+
+@run_in_event_loop
 async def test_small_fit_ends_while_a_large_result_is_being_saved(tmp_path, monkeypatch):
     monkeypatch.setattr(job_results, "_MINIMUM_OWN_LOG_PARAMETER_COUNT", 3)
     compress_blob, is_saving, may_save = (

@@ -46,6 +46,7 @@ class JobMemory:
         self.reservation.is_delayed = partial(_shares_delay, driver, job_id)
         self.holds_replies = True  # see `ExchangeRequested`
         self._peak_bytes = self._reply_bytes = 0
+        self._delay_timer: asyncio.TimerHandle
 
     @property
     def is_large(self) -> bool:
@@ -97,27 +98,11 @@ class JobMemory:
 
         If another job still waits, it gives up all: its program, and the sums of `exchange`.
         """
-        loop = asyncio.get_running_loop()
-        timer: asyncio.TimerHandle
-
-        def check_delay() -> None:
-            nonlocal timer
-            timer = loop.call_later(_DELAY_POLL_SECONDS, check_delay)
-            if not ((run := self._driver.core.jobs.get(self._job_id)) and run.delay_reason):
-                return
-            self.reservation.reduce_bytes(int(_DELAYED_SHARE * self._peak_bytes))
-            if self.reservation.is_awaited:
-                discard_program()
-                self._driver.handle_event(SumsDiscarded(self._job_id))
-                self._peak_bytes = 0
-                self._release_replies()
-                self.reservation.reduce_bytes(0)
-
-        timer = loop.call_later(_DELAY_POLL_SECONDS, check_delay)
+        self._schedule_delay_check(discard_program)
         try:
             return await exchange
         finally:
-            timer.cancel()
+            self._delay_timer.cancel()
 
     @contextmanager
     def allow_idling(self) -> Iterator[None]:
@@ -132,6 +117,23 @@ class JobMemory:
     def release_bytes(self) -> None:
         self.reservation.raise_priority = None  # a reference cycle would keep the job's memory
         self.reservation.reduce_bytes(0)
+
+    def _schedule_delay_check(self, discard_program: Callable[[], None]) -> None:
+        self._delay_timer = asyncio.get_running_loop().call_later(
+            _DELAY_POLL_SECONDS, self._reduce_if_delayed, discard_program
+        )
+
+    def _reduce_if_delayed(self, discard_program: Callable[[], None]) -> None:
+        self._schedule_delay_check(discard_program)
+        if not ((run := self._driver.core.jobs.get(self._job_id)) and run.delay_reason):
+            return
+        self.reservation.reduce_bytes(int(_DELAYED_SHARE * self._peak_bytes))
+        if self.reservation.is_awaited:
+            discard_program()
+            self._driver.handle_event(SumsDiscarded(self._job_id))
+            self._peak_bytes = 0
+            self._release_replies()
+            self.reservation.reduce_bytes(0)
 
     def _release_replies(self) -> None:
         byte_count, self._reply_bytes = self._reply_bytes, 0
