@@ -1,13 +1,16 @@
 """Large inventories are dispatched one at a time, and in order with their worker's replies."""
 
 import asyncio
+import socket
 from itertools import pairwise
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+import uvloop
+from aiohttp import web
 
 from fewround.coordinator.connections.connection import DirectConnection
-from fewround.coordinator.connections.worker_socket import WorkerSocket
+from fewround.coordinator.connections.worker_socket import WorkerSocket, serve_socket, start_runner
 from fewround.protocol.codec import encode_value
 from fewround.protocol.datasets import FileEntry, Inventory
 from fewround.protocol.file_table import compute_files_digest
@@ -96,3 +99,24 @@ async def test_connection_that_closes_during_its_handshake_is_no_internal_error(
     socket = WorkerSocket(Mock(query={}, headers={}))
     socket.response = Mock(prepare=AsyncMock(side_effect=ConnectionResetError))
     assert await socket.answer_handshake(None) is not None
+
+
+@pytest.mark.parametrize("iteration_count", range(1, 6))
+def test_shutdown_during_the_acceptance_of_a_socket_logs_no_traceback(iteration_count, caplog):
+    async def answer_request(_):
+        return web.Response()
+
+    async def cancel_acceptance():
+        (application := web.Application()).add_routes([web.get("/", answer_request)])
+        runner, (accepted, peer) = await start_runner(application), socket.socketpair()
+        with peer:
+            peer.sendall(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n")
+            task = asyncio.create_task(serve_socket(runner, None, accepted))
+            for _ in range(iteration_count):
+                await asyncio.sleep(0)
+            task.cancel()
+            await asyncio.sleep(0.01)
+            await runner.cleanup()
+
+    uvloop.run(cancel_acceptance())
+    assert not caplog.records

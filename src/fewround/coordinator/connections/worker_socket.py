@@ -19,6 +19,7 @@ from msgspec.structs import astuple
 
 from fewround.coordinator.connections.upload_budget import Upload, get_upload_budget
 from fewround.limits import MAXIMUM_MESSAGE_BYTES
+from fewround.node import defer_cancellation
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.messages import PING_SECONDS, Task, UploadGrant, UploadRequest
 
@@ -243,8 +244,10 @@ async def serve_socket(
     """Give an accepted socket to `runner`, and return after the TLS handshake."""
     server: Callable[[], asyncio.Protocol] | None = runner.server
     assert server is not None
+    opening = asyncio.get_running_loop().connect_accepted_socket(server, accepted, ssl=context)
     with suppress(OSError):  # the transport has closed the socket
-        await asyncio.get_running_loop().connect_accepted_socket(server, accepted, ssl=context)
+        # A cancellation would close a plain transport unknown to aiohttp, which then writes to it.
+        await (opening if context else defer_cancellation(opening))
 
 
 def _is_loggable(record: logging.LogRecord) -> bool:
