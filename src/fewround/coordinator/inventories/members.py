@@ -50,7 +50,7 @@ class MemberRecorder:
             keys = map(get_file_identity, filter(is_active, inventory.files))
             return await asyncio.to_thread(any, map(predicate, keys))
 
-        is_holder = await has_block(lambda key: key in blocks)
+        is_holder = len(blocks) > 0 and await has_block(lambda key: key in blocks)
         if not is_holder and worker in repository.datasets[name].members:
             self._examined[name, worker] = inventory
             return
