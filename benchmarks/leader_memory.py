@@ -4,7 +4,7 @@ Three real coordinators with etcd serve 800 emulated workers. Eight fits of 2,00
 ahead of a full queue, in which 200 clients wait for a fit each. Meanwhile a worker is paused, the
 leader is killed, and urgent small fits are timed. A coordinator whose processes exceed `--cap-gib`
 of anonymous memory is killed, and the run fails. Row counts are checked, and estimates are not.
-Its times need about ten cores, or four with `--sqlite`.
+Its times need about 16 idle cores.
 """
 
 import argparse
@@ -33,11 +33,18 @@ _CORES = sorted(os.sched_getaffinity(0))
 _MEMORY_POLL_SECONDS = 0.05
 _URGENT_GAP_SECONDS = 2.0
 _PAUSE_SECONDS = 15.0
+_SLOW_SECONDS = 4.0  # of an urgent fit, whose exchanges are then printed
 _URGENT_PRIORITY, _LARGE_PRIORITY, _CLIENT_PRIORITY, _QUEUED_PRIORITY = 100, 0, -10, -20
+
+
+class Exchange(msgspec.Struct):
+    seconds: float
 
 
 class Manifest(msgspec.Struct):
     snapshot_row_count: int
+    exchanges: list[Exchange]
+    rounds: list[Exchange]
 
 
 class Document(msgspec.Struct):
@@ -51,6 +58,7 @@ class MemoryMonitor(threading.Thread):
         super().__init__(daemon=True)
         self.cluster, self.cap_bytes = cluster, cap_bytes
         self.peak_bytes = self.current_bytes = self.own_bytes = 0
+        self.own_peak_bytes = 0  # the share of the leader's process in `peak_bytes`
         self.has_exceeded_cap = threading.Event()
 
     def run(self):
@@ -67,7 +75,8 @@ class MemoryMonitor(threading.Thread):
                         process.kill()
                         self.has_exceeded_cap.set()
             self.current_bytes, self.own_bytes = max(totals, default=(0, 0))
-            self.peak_bytes = max(self.peak_bytes, self.current_bytes)
+            if self.current_bytes > self.peak_bytes:
+                self.peak_bytes, self.own_peak_bytes = self.current_bytes, self.own_bytes
 
 
 class Load:
@@ -95,11 +104,15 @@ class Load:
         document = msgspec.json.decode(content, type=Document)
         assert document.status == "complete", content[:1000]
         assert document.manifest.snapshot_row_count == self.cluster.dataset.row_count
+        return [round(x.seconds, 1) for x in document.manifest.exchanges + document.manifest.rounds]
 
     def run_small_fit(self, priority, client=None):
         client, start_time = client or self.create_client(), time.perf_counter()
-        self.check_result(client, self.submit_fit(client, FORMULAS["60"], priority))
-        return time.perf_counter() - start_time
+        exchanges = self.check_result(client, self.submit_fit(client, FORMULAS["60"], priority))
+        seconds = time.perf_counter() - start_time
+        if priority == _URGENT_PRIORITY and seconds > _SLOW_SECONDS:
+            print(f"slow fit of {seconds:.1f} s, with exchanges of {exchanges}", flush=True)
+        return seconds
 
     def time_urgent_fits(self, label, is_finished):
         with self.cluster.measure_stalls() as latencies:
@@ -118,6 +131,7 @@ class Load:
             "leader_gib": self.monitor.own_bytes / 2**30,
             "gib": self.monitor.current_bytes / 2**30,
             "peak_gib": self.monitor.peak_bytes / 2**30,
+            "leader_gib_at_peak": self.monitor.own_peak_bytes / 2**30,
         }
         print(label, json.dumps({key: round(x, 2) for key, x in figures.items()}), flush=True)
 
@@ -198,7 +212,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=MAXIMUM_UNFINISHED_JOB_COUNT)
     parser.add_argument("--clients", type=int, default=200)
     parser.add_argument("--relays", type=int, default=4)
-    parser.add_argument("--worker-processes", type=int, default=2, help="that emulate workers")
+    parser.add_argument("--worker-processes", type=int, default=6, help="that emulate workers")
     parser.add_argument("--leader-cores", type=int, default=0, help="that only the leader uses")
     parser.add_argument("--sqlite", action="store_true", help="one coordinator, which restarts")
     parser.add_argument("--cap-gib", type=float, default=3.0)
