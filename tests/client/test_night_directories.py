@@ -64,4 +64,5 @@ def test_keep_count_never_omits_the_latest_published_night(tmp_path, has_records
     for night in range(1, 6) if has_records else ():
         (tmp_path / f".{night}.inputs").touch()
     write_fit(tmp_path / "approved.json", 6)
-    assert [item["delivery"] for item in read_new_nights(tmp_path, [], 2)] == list("2345")
+    names = [item["delivery"] for item in read_new_nights(tmp_path, [], 2)]
+    assert names == list("2345" if has_records else "12345")  # "1" may be later than "2"

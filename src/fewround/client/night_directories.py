@@ -79,7 +79,8 @@ def read_new_nights(
             time = fit["manifest"].get("submitted_at")
             times[name] = time if isinstance(time, float | int) else 0  # the import refuses it
             confirmed_ids.update(_list_published_jobs(directory, name, fit))
-    for name in _select_kept_names(sorted(times, key=times.__getitem__), files, keep_count):
+    # Only the coordinator can tell a backfill from the latest night, so it applies `keep_count`.
+    for name in sorted(times, key=times.__getitem__):
         text, fit = _read_fit(paths[name])
         is_confirmed = bool(fit and fit.get("job_id") in confirmed_ids)
         is_published = is_confirmed or paths[name].name == f"{name}.json"

@@ -3,30 +3,33 @@
 import asyncio
 from unittest.mock import Mock
 
+import pytest
 from msgspec.structs import replace
 
 from fewround.coordinator.access.tokens import UNNAMED_SUBMITTER
+from fewround.coordinator.errors import ApiError
 from fewround.coordinator.jobs import job_submissions
 from fewround.coordinator.models import records
-from fewround.coordinator.runs import model_jobs
+from fewround.coordinator.runs import model_jobs, service
 from fewround.coordinator.runs.active_run import VerifiedFit
 from fewround.errors import RefusalError
+from fewround.protocol.api import CommitRequest
 from fewround.protocol.models import RunRequest
 from fewround.store.sqlite import SqliteStore
-from tests.support.leaders import commit_files, run_leader, wait_until
+from tests.support.leaders import commit_files, run_leader, set_files, wait_until
 from tests.support.model_records import MODEL
 from tests.support.stores import SUBMISSION, run_in_event_loop
 
 MODEL_COUNT = 5
 
 
-async def prepare_models(leader):
+async def prepare_models(leader, code="null_value"):
     """Return the event at which every job ends in a refusal."""
     may_end = asyncio.Event()
 
     async def refuse_job(*_):
         await may_end.wait()
-        raise RefusalError("null_value", "x has nulls.")
+        raise RefusalError(code, "The job is refused.")
 
     leader.jobs._execute_job = refuse_job
     for index in range(MODEL_COUNT):
@@ -113,3 +116,32 @@ async def test_later_night_does_not_wait_for_the_repetition_of_a_delayed_one(tmp
         may_end.set()
         for run in runs:
             assert await list_statuses(leader, run) == ["refused"] * MODEL_COUNT
+
+
+@pytest.mark.parametrize(("delay_timeout", "round_count"), [(10, 1), (20, 2)])
+@run_in_event_loop
+async def test_repetitions_share_a_transient_refusal(tmp_path, delay_timeout, round_count):
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        may_end = await prepare_models(leader, "unreachable_blocks")
+        runs = [await submit_run(leader, delay_timeout=x) for x in (10, *[delay_timeout] * 3)]
+        await wait_until(lambda: len(leader.jobs.active) == MODEL_COUNT)
+        may_end.set()
+        for run in runs:
+            assert await list_statuses(leader, run) == ["refused"] * MODEL_COUNT
+        assert len(leader.repository.jobs) == round_count * MODEL_COUNT
+
+
+@run_in_event_loop
+async def test_repetitions_do_not_keep_out_a_new_delivery(tmp_path, monkeypatch):
+    monkeypatch.setattr(service, "MAXIMUM_UNFINISHED_RUN_COUNT", 3)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        may_end = await prepare_models(leader)
+        for _ in range(3):
+            await submit_run(leader)
+        with pytest.raises(ApiError, match="3 runs"):
+            await submit_run(leader)
+        set_files(leader, worker="ab")
+        request = RunRequest(dataset="claims", commit=CommitRequest(name="correction"))
+        run = await leader.runs.submit_run(request, UNNAMED_SUBMITTER)
+        may_end.set()
+        assert await list_statuses(leader, run) == ["refused"] * MODEL_COUNT

@@ -94,8 +94,11 @@ class ModelJobs:
     async def _run_job(self, run: ActiveRun, name: str) -> ModelResult | VerifiedFit:
         repository, request, target = self._repository, run.record.request, run.record.target
         # An outage delays the jobs of all runs together, so that their timeouts do not add up.
+        earlier_runs = list(self._iterate_earlier_runs(run, name))
         await self._wait_for_earlier_runs(run, name, self._is_delayed)
         if result := await self._find_final_result(run, name):
+            return result
+        if result := _find_shared_refusal(run, name, earlier_runs):
             return result
         previous = decisions.find_previous_result(records.list_results(repository, name), target)
         plan = decisions.plan_fit(records.get_model(repository, name), previous, request.new_fit)
@@ -269,6 +272,19 @@ class _QuotaError(Exception):
 
     def __init__(self, futures: Sequence[asyncio.Future[None]]) -> None:
         self.futures = futures
+
+
+def _find_shared_refusal(
+    run: ActiveRun, name: str, earlier_runs: Iterable[ActiveRun]
+) -> ModelResult | None:
+    """Return the transient refusal of a run that `run` repeats, so that timeouts do not add up."""
+    for other in earlier_runs:
+        result = other.results.get(name)
+        is_repeated = other.record.target == run.record.target
+        has_timeout = other.record.request.delay_timeout >= run.record.request.delay_timeout
+        if is_repeated and has_timeout and result and result.status == "refused":
+            return result if result.is_transient else None
+    return None
 
 
 def _verify_fit(plan: FitPlan, job_id: str, content: bytes) -> VerifiedFit | str:

@@ -73,7 +73,7 @@ class RunService:
         """Commit, and return the status of the run, which is durable unless it is refused."""
         run_id = request.request_id or secrets.token_hex(16)
         request = replace(request, models=run_submission.select_models(self._repository, request))
-        self._check_run_count(run_id, request.dataset)
+        self._check_run_count(run_id, request)
         self._submitted.append(entry := (run_id, request.dataset))
         try:
             return await self._submit_run(run_id, request, submitter)
@@ -85,11 +85,19 @@ class RunService:
         ids = {key for key, run in self._active.items() if run.record.request.dataset == dataset}
         return ids | {key for key, name in self._submitted if name == dataset}
 
-    def _check_run_count(self, run_id: str, dataset: str) -> None:
-        """Refuse a run before its commit. One that has been admitted is not refused afterwards."""
-        run_ids = self._list_unfinished_ids(dataset)
+    def _check_run_count(self, run_id: str, request: RunRequest) -> None:
+        """Refuse a run before its commit. One that has been admitted is not refused afterwards.
+
+        Repetitions of a delayed night do not keep out the commit that may end the delay.
+        """
+        run_ids = self._list_unfinished_ids(dataset := request.dataset)
         is_repeated = run_id in run_ids or self._find_run(run_id)
-        if len(run_ids) >= MAXIMUM_UNFINISHED_RUN_COUNT and not is_repeated:
+        targets = [self._active[key].record.target for key in run_ids if key in self._active]
+        repetition_count = min(len(targets) - len(set(targets)), MAXIMUM_UNFINISHED_RUN_COUNT)
+        commit, names = request.commit, {target.delivery for target in targets}
+        is_new = commit and names.isdisjoint([commit.name, *(x.name for x in commit.deliveries)])
+        count = len(run_ids) - (repetition_count if is_new else 0)
+        if count >= MAXIMUM_UNFINISHED_RUN_COUNT and not is_repeated:
             raise ApiError(
                 "too_many_jobs",
                 f"{len(run_ids)} runs of dataset {dataset!r} are unfinished, which is the limit. "
