@@ -165,7 +165,21 @@ def test_write_to_a_shared_dataset_needs_a_worker():
 @pytest.mark.parametrize("followers", ["abc", "a", "ab", "ad", "abcde", ""])
 def test_any_remaining_worker_of_a_shared_dataset_confirms_a_write(followers):
     present, followers = Quorum(frozenset("abc"), 1), set(followers)
-    holders = quorums.update_shared_holders(find_shared_holders(("a",)), [present], followers)
+    holders = quorums.update_shared_holders(find_shared_holders(tuple("abc")), [present], followers)
     assert not quorums.is_blocked_by_retired_workers([present], holders, followers)
     expected = followers if len(followers) >= 2 else present.workers
     assert quorums.plan_quorum(present, holders, followers) == Quorum(frozenset(expected), 1)
+
+
+@pytest.mark.parametrize(
+    ("members", "draining", "expected"), [("ab", "", "ab"), ("a", "", "a"), ("ab", "b", "a")]
+)
+def test_last_worker_of_a_shared_dataset_needs_no_drained_or_former_one(
+    members, draining, expected
+):
+    present = Quorum(frozenset("ab"), 1)
+    holders = find_shared_holders(tuple(members))._replace(draining_workers=frozenset(draining))
+    planned = quorums.update_shared_holders(holders, [present], {"a"})
+    assert quorums.plan_quorum(present, planned, {"a"}).workers == set(expected)
+    planned = quorums.update_shared_holders(holders, [present], set())
+    assert not quorums.is_blocked_by_retired_workers([present], planned, set())

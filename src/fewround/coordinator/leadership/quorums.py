@@ -54,12 +54,14 @@ def update_shared_holders(
 ) -> Holders:
     """If `holders.is_shared`, each follower is a holder, and one of them can confirm a write.
 
-    Followers that cannot confirm a write have replaced the other workers, which count as retired.
+    An absent worker counts as retired if it is draining or had no files at the last commit, or if
+    the followers cannot confirm a write, and so have replaced it.
     """
     if not holders.is_shared:
         return holders
-    is_replaced = followers and not can_confirm_write(quorums, followers)
-    workers = frozenset(followers) if is_replaced else quorums[-1].workers | followers
+    workers = frozenset(followers) or frozenset().union(*(quorum.workers for quorum in quorums))
+    if can_confirm_write(quorums, followers):
+        workers |= quorums[-1].workers & holders.workers - holders.draining_workers
     return holders._replace(workers=workers, replica_count=len(workers) or 1)
 
 
