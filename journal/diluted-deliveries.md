@@ -53,6 +53,11 @@ except for one hash, and the same rows on the disks:
 Such deliveries count as equal shares of the merged file, which is exact for a month to date. That finds a faulty day among three or more, but not the first history.
 `DeliveryWriter` and `rsync --backup` retain the file, which avoids the case. `test_diluted_deliveries.py` has the expected failure.
 
+The same guess applies if the file's only holder is silent at the commit and at the run. Waiting for it would stop each backlog of an overwriting producer during any outage, although replicas have all rows.
+
+It also applies to a backlog in shared storage, with an expected failure, and there a fix is possible but was not built. Workers load only listed objects, and a listing omits `_retained/`.
+The commit would have to list and hash those objects, and save their sources in the delivery's record. A delivery that was committed before its replacement is judged exactly.
+
 ## Cost
 
 A diluted delivery no longer takes a refit. It takes two exchanges over its replaced files, three with `mean_bounds`, and the run one pass over all rows for the [own rate changes](delivery-rates.md).

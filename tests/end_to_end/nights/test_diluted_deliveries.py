@@ -6,6 +6,7 @@ import pandas as pd
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
+from fewround import DeliveryWriter
 from tests.support.cluster import run_cluster, wait_until
 from tests.support.runs import FORMULA, Portfolio, create_rows
 
@@ -119,6 +120,18 @@ def test_small_faulty_file_that_is_overwritten_before_its_commit_is_held(portfol
     portfolio.run("--delivery", *paths, exit_code=3)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no worker loads the replaced file")
+def test_small_faulty_file_of_a_backlog_in_shared_storage_is_held(cluster, portfolio):
+    portfolio.dataset += "-shared"
+    portfolio.root = cluster.data_root.parent / "lake" / portfolio.dataset
+    portfolio.root.mkdir(parents=True)
+    cluster.client.create_dataset(portfolio.dataset, key="record", location=portfolio.root.as_uri())
+    portfolio.create_model()
+    paths = compact_missed_deliveries(portfolio, FAULTY_ROWS["claims"], "none", 30_000)
+    run = cluster.client.submit_run(portfolio.dataset, delivery=paths)
+    assert cluster.client.wait_for_run(run)["results"][0]["status"] == "held"
+
+
 def test_delivery_that_a_mistaken_update_has_excluded_is_judged_again(portfolio):
     name = portfolio.get_name("a")
     portfolio.run_delivery("1", create_rows(1, 60_000))
@@ -127,6 +140,72 @@ def test_delivery_that_a_mistaken_update_has_excluded_is_judged_again(portfolio)
     portfolio.client.update_model(name, FORMULA, where=None)
     rows = pd.concat([FAULTY_ROWS["claims"], create_rows(3, 12_000)])
     result = portfolio.run_delivery("3", rows, remove=["2"], exit_code=3)["a"]
+    assert list_causes(result) == ["2"]
+
+
+def write_files(portfolio, name, tables, remove=()):
+    """`tables` and `remove` are by directory."""
+    with DeliveryWriter(
+        portfolio.root, portfolio.dataset, name, previous=portfolio.previous
+    ) as writer:
+        for directory in remove:
+            writer.remove_files(f"{directory}/*")
+        for directory, rows in tables.items():
+            writer.write_table(rows.reset_index(drop=True), directory)
+    portfolio.previous = name
+    return writer.path
+
+
+@pytest.mark.parametrize("rate", [0, 0.6])
+def test_compaction_of_only_the_small_files(portfolio, rate):
+    old, small = create_rows(1, 20_000), create_rows(2, 1500, rate)
+    portfolio.run(
+        "--delivery", write_files(portfolio, "1", {"1": create_rows(0, 60_000), "a": old})
+    )
+    paths = [
+        write_files(portfolio, "2", {"2": create_rows(3, 30_000), "b": small}),
+        write_files(portfolio, "3", {"3": pd.concat([old, small])}, "ab"),
+    ]
+    portfolio.run("--delivery", *paths, exit_code=0 if rate else 3)
+
+
+def test_revert_of_a_later_rewrite_restores_the_diluted_rows(portfolio):
+    paths = compact_missed_deliveries(portfolio, FAULTY_ROWS["claims"])
+    portfolio.client.commit_dataset(portfolio.dataset, delivery=paths)
+    portfolio.commit_delivery("5", portfolio.rows["4"], remove=["4"])
+    portfolio.client.revert_delivery(portfolio.dataset, "5")
+    assert list_causes(portfolio.run("--snapshot", "latest", exit_code=3)["a"]) == ["2"]
+
+
+def test_later_fault_does_not_excuse_unread_bounds(portfolio):
+    portfolio.client.update_model(portfolio.get_name("a"), mean_bounds={"age": [50, 57]})
+    paths = compact_missed_deliveries(portfolio, FAULTY_ROWS["bounds"])
+    shutil.rmtree(portfolio.root / "_retained")
+    portfolio.client.commit_dataset(portfolio.dataset, delivery=paths)
+    result = portfolio.run_delivery("5", create_rows(5, rate=0), exit_code=3)["a"]
+    assert list_causes(result) == ["2", "5"]
+
+
+@pytest.mark.parametrize("replaced", [["2-True", "2-False"], ["2-True"]])
+def test_rewritten_files_that_are_divided_by_claims_are_published(portfolio, replaced):
+    portfolio.run_delivery("1", create_rows(1, 60_000))
+    first, paths = create_rows(2), []
+    kept = first[(first.claims > 0) | (len(replaced) > 1)]
+    for name, rows, remove in [
+        ("2", first, []),
+        ("3", pd.concat([kept, create_rows(3)]), replaced),
+    ]:
+        tables = {f"{name}-{key}": part for key, part in rows.groupby(rows.claims > 0)}
+        paths.append(write_files(portfolio, name, tables, remove))
+    portfolio.run("--delivery", *paths)
+
+
+def test_retained_file_that_appears_after_its_commit_is_judged(portfolio):
+    paths = compact_missed_deliveries(portfolio, FAULTY_ROWS["claims"], "none", 30_000)
+    (portfolio.root / "_retained").rename(portfolio.directory / "_retained")
+    portfolio.client.commit_dataset(portfolio.dataset, delivery=paths)
+    (portfolio.directory / "_retained").rename(portfolio.root / "_retained")
+    result = portfolio.run_delivery("5", create_rows(5), exit_code=3)["a"]
     assert list_causes(result) == ["2"]
 
 

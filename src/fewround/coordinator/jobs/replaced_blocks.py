@@ -6,21 +6,36 @@ manifest does not list it.
 
 import asyncio
 import secrets
-from collections.abc import Awaitable, Callable, Set
+from collections.abc import Awaitable, Callable, Sequence, Set
 
 from msgspec.structs import replace
 
+from fewround.coordinator.core.block_index import pack_text_ids
 from fewround.coordinator.core.events import ExchangeRequested, JobOpened, ResumeProgram
 from fewround.coordinator.driver import Driver
 from fewround.errors import RefusalError
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange
+from fewround.store.records import DatasetRecord
 
 
 async def has_replaced_blocks(exchange: Exchange, snapshot: Snapshot) -> bool:
     if not (exchange.is_optional and exchange.block_ids):
         return False
     return not await asyncio.to_thread(all, map(snapshot.has_block, exchange.block_ids))
+
+
+async def find_row_counts(
+    driver: Driver, dataset: DatasetRecord, block_ids: Sequence[str]
+) -> dict[str, int]:
+    """Return those of the blocks that a worker has whole. It may have missed their commit."""
+    locations = driver.core.get_locations(dataset.name)
+    if not locations.inventories.keys() >= set(dataset.members):
+        await driver.scan_dataset(dataset.name)
+    index = locations.update_index()
+    positions = index.find_ids(pack_text_ids(block_ids))
+    row_counts = index.records["stop"][positions] * (index.holders[positions] != 0)
+    return {key: x for key, x in zip(block_ids, row_counts.tolist(), strict=True) if x}
 
 
 class ReplacedBlocks:

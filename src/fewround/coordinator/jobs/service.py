@@ -37,7 +37,7 @@ from fewround.coordinator.jobs.levels_cache import LevelsCache
 from fewround.coordinator.jobs.outputs import Outputs
 from fewround.coordinator.jobs.preparations import schedule_preparation
 from fewround.coordinator.jobs.removed_files import FileComparisons
-from fewround.coordinator.jobs.replaced_blocks import ReplacedBlocks
+from fewround.coordinator.jobs.replaced_blocks import ReplacedBlocks, find_row_counts
 from fewround.coordinator.jobs.resumption.exchange_log import ExchangeLog, LogBudget
 from fewround.coordinator.manifests.documents import abbreviate_status, encode_unsuccessful_job
 from fewround.coordinator.models.lineage import Lineage
@@ -90,7 +90,7 @@ class JobService:
     ) -> None:
         self.active: dict[str, ActiveJob] = {}
         self.attempts = JobAttempts(repository, self.active, self._is_waiting)
-        self.lineage = Lineage(repository)
+        self.lineage = Lineage(repository, partial(find_row_counts, driver))
         self.outputs = Outputs(repository, driver)
         self._repository = repository
         self._driver = driver

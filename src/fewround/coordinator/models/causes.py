@@ -49,6 +49,11 @@ def list_blamed_paths(changes: RefitChanges) -> set[str]:
     return {mean.path for limit in list_broken_limits(changes) for mean in limit.means or ()}
 
 
+def has_unread_means(changes: RefitChanges) -> bool:
+    """Return whether the declared bounds could not be checked for a diluted delivery."""
+    return any(x.name == "column_means" and x.value is None for x in list_limits(changes))
+
+
 def is_cause_in_additions(changes: RefitChanges) -> bool:
     return any(limit.files or limit.means for limit in list_broken_limits(changes))
 

@@ -50,12 +50,18 @@ def _list_ids(packed: bytes) -> list[str]:
 
 def find_successors(step: Step, later: Iterable[Step]) -> dict[str, int]:
     """Return the row count of each block that may have the additions of `step` after `later`."""
-    row_counts = dict(step.added)
+    row_counts, suspect_ids = dict(step.added), set(step.added)
     for item in later:
         if not row_counts.keys().isdisjoint(item.removed):
             row_counts = {key: x for key, x in row_counts.items() if key not in item.removed}
-            row_counts |= {key: x for key, x in item.added.items() if key not in item.restored_ids}
+            suspect_ids.update(item.added.keys() - item.restored_ids)
+        row_counts |= {key: item.added[key] for key in suspect_ids.intersection(item.added)}
     return row_counts
+
+
+def fill_row_counts(step: Step, row_counts: Mapping[str, int]) -> Step:
+    added, removed = ({key: row_counts.get(key, x) for key, x in part.items()} for part in step[:2])
+    return step._replace(added=added, removed=removed)
 
 
 def group_deliveries(
@@ -91,22 +97,30 @@ def find_dilutions(
 ) -> dict[str, Dilution]:
     """Return each delivery whose blocks are now part of far more rows. The blocks have no paths.
 
-    A correction or a restated month has about as many rows. If no worker has had a delivery's
-    files, it counts as an equal share of the deliveries that have the same successors.
+    A correction or a restated month has about as many rows, also beside new files of its own size.
+    If no worker has had a delivery's files, it counts as an equal share of the deliveries that have
+    the same successors.
     """
     ordered, dilutions = list(steps.values()), {}
     successors = [find_successors(step, ordered[index + 1 :]) for index, step in enumerate(ordered)]
     for (name, step), row_counts in zip(steps.items(), successors, strict=True):
-        if not (merged_count := sum(row_counts.values())):
+        merged = {key: x for key, x in row_counts.items() if key not in step.added}
+        if not (merged_count := sum(merged.values())):
             continue
+        replaced_count = sum(x for key, x in step.added.items() if key not in row_counts)
         blocks = [Block(key, "", count) for key, count in step.added.items()]
-        share = sum(step.added.values()) / merged_count
+        share = replaced_count / merged_count
+        is_diluted = (
+            sum(row_counts.values()) > _MAXIMUM_DILUTION * sum(step.added.values())
+            or max(merged.values()) > _MAXIMUM_DILUTION * replaced_count
+        )
         if UNKNOWN_ROW_COUNT in step.added.values():
-            blocks, share = [], 1 / _count_overlaps(row_counts.keys(), successors)
-        if share * _MAXIMUM_DILUTION < 1:
+            blocks, share = [], 1 / _count_overlaps(merged.keys(), successors)
+            is_diluted = share * _MAXIMUM_DILUTION < 1
+        if is_diluted and share:
             own_count = previous_row_count + share * merged_count
             growth = min(previous_row_count + merged_count, row_count) / own_count
-            dilutions[name] = Dilution(blocks, row_counts.keys(), share, max(growth, 1.0))
+            dilutions[name] = Dilution(blocks, merged.keys(), share, max(growth, 1.0))
     return dilutions
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import Collection, Iterable, Mapping, Sequence, Set
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence, Set
 from copy import copy
 from itertools import chain, filterfalse
 from typing import cast
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from fewround.coordinator.models import causes, records
 from fewround.coordinator.models.delivery_steps import (
     divide_step,
+    fill_row_counts,
     find_dilutions,
     find_successors,
     group_deliveries,
@@ -22,7 +23,7 @@ from fewround.lru import LruCache
 from fewround.programs.refit.delivery_groups import DeliveryGroup
 from fewround.protocol.block_table import OrderedBlocks, PackedBlocks
 from fewround.protocol.datasets import Block, Snapshot
-from fewround.protocol.deliveries import DeliveryRecord
+from fewround.protocol.deliveries import UNKNOWN_ROW_COUNT, DeliveryRecord
 from fewround.protocol.models import Change, HoldRecord
 from fewround.protocol.results import HeldDelivery, RefitChanges
 from fewround.store.records import DatasetRecord, HeldBlock
@@ -30,6 +31,8 @@ from fewround.store.repository import Repository
 
 _CACHED_BLOCK_COUNT = 2**20
 _CACHED_TRACE_COUNT = 4096
+
+FindRowCounts = Callable[[DatasetRecord, Sequence[str]], Awaitable[Mapping[str, int]]]
 
 
 def list_new_deliveries(dataset: DatasetRecord, previous: str, snapshot: str) -> dict[str, str]:
@@ -88,8 +91,12 @@ class _SnapshotReader:
 class Lineage:
     """Its caches spare the models of a run from comparing the same snapshots again."""
 
-    def __init__(self, repository: Repository) -> None:
+    def __init__(
+        self, repository: Repository, find_row_counts: FindRowCounts | None = None
+    ) -> None:
+        """`find_row_counts` gets a dataset and ids, and returns those that workers now have."""
         self._repository = repository
+        self._find_row_counts = find_row_counts
         self._lock = asyncio.Lock()
         self._steps = LruCache[tuple[str, str, str], Step](_CACHED_BLOCK_COUNT, _count_blocks)
         self._traces = LruCache[tuple[object, ...], ChangeTrace](_CACHED_TRACE_COUNT)
@@ -111,6 +118,15 @@ class Lineage:
         for key, step in (await self._load_steps(dataset, deliveries.values())).items():
             own = await asyncio.to_thread(_divide_commit, dataset, key, step)
             steps |= {x: own.get(x, own[""]) for x in deliveries if deliveries[x] == key}
+        added = (item for step in steps.values() for item in step.added.items())
+        unknown = (key for key, row_count in added if row_count == UNKNOWN_ROW_COUNT)
+        if self._find_row_counts and (block_ids := await asyncio.to_thread(list, unknown)):
+            found = await self._find_row_counts(dataset, block_ids)
+            steps = (
+                {key: fill_row_counts(step, found) for key, step in steps.items()}
+                if found
+                else steps
+            )
         first, last = (dataset.snapshots.get(key) for key in (previous, snapshot))
         row_counts = [max(item.summary.row_count, 1) if item else 1 for item in (first, last)]
         held_names = {item.delivery for item in await self.list_held_deliveries(name, snapshot)}
@@ -173,19 +189,24 @@ class Lineage:
         return ()
 
     async def describe_deliveries(
-        self, name: str, previous: str, snapshot_id: str, changes: RefitChanges
+        self, name: str, previous: str, snapshot_id: str, changes: RefitChanges, model: str
     ) -> list[causes.NewDelivery]:
         """Return the deliveries since `previous` whose changes the snapshot may have."""
         dataset, out_of_bounds = self._repository.datasets[name], set[str]()
         deliveries = list_new_deliveries(dataset, previous, snapshot_id)
-        if paths := causes.list_blamed_paths(changes):
+        paths, has_unread_means = (
+            causes.list_blamed_paths(changes),
+            causes.has_unread_means(changes),
+        )
+        if paths or has_unread_means:
             snapshot = await self._repository.load_snapshot(name, snapshot_id)
-            groups = await self.group_new_blocks(name, previous, snapshot_id)
+            groups = await self.group_new_blocks(name, previous, snapshot_id, model)
             out_of_bounds.update(() if groups else deliveries)
             for delivery, group in groups.items():
                 replaced = group.dilution.blocks if group.dilution else ()
                 blocks = chain(replaced, map(snapshot.get_block, group.block_ids))
-                if await asyncio.to_thread(_has_any_path, blocks, paths):
+                is_unread = has_unread_means and bool(replaced)
+                if is_unread or await asyncio.to_thread(_has_any_path, blocks, paths):
                     out_of_bounds.add(delivery)
         includes_removals = not causes.is_cause_in_additions(changes)
         candidates = [Change(*item, previous, includes_removals) for item in deliveries.items()]

@@ -38,7 +38,7 @@ async def judge_fit(
             and (item.is_ended or not (item.job_id == job_id or holds.is_suspended(item, model)))
         ]
         deliveries = await lineage.describe_deliveries(
-            dataset.name, previous, target.snapshot, changes
+            dataset.name, previous, target.snapshot, changes, model.name
         )
         for index, item in enumerate(deliveries):
             result = records.find_result(repository, model.name, item.name)

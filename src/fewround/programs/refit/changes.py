@@ -44,11 +44,13 @@ from fewround.programs.refit.delivery_ratio import (
 from fewround.programs.refit.diluted_deliveries import limit_diluted_means, score_diluted_deliveries
 from fewround.programs.refit.mean_bounds import limit_column_means
 from fewround.programs.refit.response_units import find_response_multiplier
+from fewround.programs.refit.sorted_files import find_sorted_files
 from fewround.programs.wide.start import convert_any_coefficients, convert_any_start
 from fewround.protocol.aggregate import NO_SUMS, FloatArray
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.limits import (
+    LARGEST_SUFFIX,
     compute_delivery_ratio,
     create_limit,
 )
@@ -67,6 +69,7 @@ from fewround.protocol.specification import ModelSpecification
 
 SHIFT_COUNT = 10
 _MINIMUM_RATIO = 1e-3  # of two totals, if one is computed as a difference
+_SAMPLED_FILE_COUNT = 256
 _LISTED_TERM_COUNT = 5
 _LISTED_TERM_SHARE = 0.1  # of the root mean square change
 
@@ -202,8 +205,19 @@ def _score_deliveries(
     figures = {}
     for name, group in deliveries.items():
         blocks = [by_id[key] for key in group.block_ids if key in by_id]
-        if blocks and len(blocks) < len(new_blocks):
-            figures[name] = yield from score_parts(previous, earlier, fit, blocks, None)
+        if not blocks or len(blocks) == len(new_blocks):
+            continue
+        figures[name] = own = yield from score_parts(previous, earlier, fit, blocks, None)
+        is_partial = name.endswith(LARGEST_SUFFIX) or len(blocks) < len(group.block_ids)
+        if is_partial and (compute_delivery_ratio(own) or 1.0) > 1:
+            ids = [x.id for x in blocks], [key for key in by_id if key not in group.block_ids]
+            sample = [key for part in ids for key in sorted(part)[:_SAMPLED_FILE_COUNT]]
+            if sorted_ids := (yield from find_sorted_files(earlier, fit, sample)):
+                del figures[name]  # such a part has more of one kind of file
+                if mixed := [
+                    by_id[key] for key in sample if key in group.block_ids and key not in sorted_ids
+                ]:
+                    figures[name] = yield from score_parts(previous, earlier, fit, mixed, None)
     return figures
 
 

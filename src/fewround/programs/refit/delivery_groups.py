@@ -10,8 +10,8 @@ class Dilution(NamedTuple):
     """Later deliveries have replaced a delivery's blocks by blocks with far more rows."""
 
     blocks: Sequence[Block]  # that it added; empty if no worker has had them, so `share` is a guess
-    successor_ids: Set[str]  # of the present blocks that may have its rows
-    share: float  # its rows, over theirs
+    successor_ids: Set[str]  # of the present blocks that may have its replaced rows
+    share: float  # those rows, over theirs
     growth: float  # the rows of the previous snapshot with theirs, over those with only its own
 
     @property
