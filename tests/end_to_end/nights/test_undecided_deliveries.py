@@ -154,3 +154,11 @@ def test_rows_that_only_the_updated_model_can_fit_refuse_no_job(portfolio):
     portfolio.run_delivery("2", create_rows(2).eval("claims = claims - (age < 20)"), exit_code=3)
     fit = portfolio.client.get_model_fit(name, "2")
     assert (fit.verify(), fit.result.changes.delivery_rate_changes) == ([], {"": None})
+
+
+def test_many_files_beyond_their_bounds_hide_no_other_delivery(portfolio):
+    portfolio.client.update_model(portfolio.get_name("a"), mean_bounds={"age": [45, 60]})
+    portfolio.run_delivery("1", create_rows(1, 60_000))
+    portfolio.commit_delivery("2", create_rows(2).eval("age = age + 15"), file_count=12)
+    result = portfolio.run_delivery("3", create_rows(3).eval("age = age + 15"), exit_code=3)["a"]
+    assert list(result["hold"]["deliveries"]) == ["2", "3"]

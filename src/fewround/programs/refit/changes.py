@@ -42,7 +42,7 @@ from fewround.programs.refit.delivery_ratio import (
     score_delivery,
 )
 from fewround.programs.refit.diluted_deliveries import limit_diluted_means, score_diluted_deliveries
-from fewround.programs.refit.mean_bounds import limit_column_means
+from fewround.programs.refit.mean_bounds import limit_column_means, list_delivery_means
 from fewround.programs.refit.response_units import find_response_multiplier
 from fewround.programs.refit.sorted_files import find_sorted_files
 from fewround.programs.wide.start import convert_any_coefficients, convert_any_start
@@ -177,6 +177,10 @@ def describe_changes(
         rms.terms = _list_term_changes(names, sums, scale, rms_change)
     if fit.model.mean_bounds:
         means = yield from limit_column_means(current.design, new_blocks)
+        if new_blocks and deliveries:
+            means = yield from list_delivery_means(
+                means, current.design, new_blocks, deliveries.values()
+            )
         limits.append((yield from limit_diluted_means(means, current.design, deliveries)))
     changes = RefitChanges(
         shifts=_list_shifts(previous, fit, saved_design, current.design, start)

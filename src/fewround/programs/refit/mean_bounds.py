@@ -1,9 +1,12 @@
 """The limit on the mean of a column in each new file, which a model declares (docs/refit.md)."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
 
 from fewround.model.design.design import Design
 from fewround.passes.refit.column_means import ColumnMeansRequest
+from fewround.programs.refit.delivery_groups import DeliveryGroup
 from fewround.protocol.datasets import Block
 from fewround.protocol.exchange import Steps, run_exchange
 from fewround.protocol.limits import create_limit
@@ -44,6 +47,18 @@ def limit_column_means(design: Design, new_blocks: Sequence[Block] | None) -> St
     limit = create_limit("column_means", file_count, 0)
     limit.means = means[:_LISTED_MEAN_COUNT]
     return limit
+
+
+def list_delivery_means(
+    limit: Limit, design: Design, new_blocks: Sequence[Block], groups: Iterable[DeliveryGroup]
+) -> Steps[Limit]:
+    """Return `limit` with a mean of each delivery that breaks it, so that a run holds each."""
+    by_id, means = {block.id: block for block in new_blocks}, list(limit.means)
+    for group in groups if means else ():
+        blocks, paths = [by_id[x] for x in group.block_ids if x in by_id], {x.path for x in means}
+        if paths.isdisjoint(block.path for block in blocks):
+            means += (yield from limit_column_means(design, blocks)).means[:1]
+    return replace(limit, means=means)
 
 
 def _is_within_bounds(mean: float, lower: float, upper: float) -> bool:
