@@ -298,19 +298,19 @@ def test_retry_waits_for_the_failed_night_between_it_and_a_finished_one(director
     assert list(list_blocks(directory)) == [path]
 
 
-@pytest.mark.parametrize("previous", ["n1", None])
-def test_retry_is_refused_after_a_later_night_that_skipped_it(directory, previous):
+@pytest.mark.parametrize(("previous", "later"), [("n1", "n3"), (None, "n3"), ("n1", "march")])
+def test_retry_is_refused_after_a_later_night_that_skipped_it(directory, previous, later):
     def write_night(name, previous):
         with DeliveryWriter(directory, "claims", name, previous=previous) as writer:
             writer.remove_files("month=1/*")
             return writer.write_table(TABLE, "month=1")
 
     write_night("n1", None)
-    path = write_night("n3", previous)
+    path = write_night(later, previous)
     with pytest.raises(ValueError, match="discard this one"):
         write_night("n2", previous)
     assert list(list_blocks(directory)) == [path]
-    path = write_night("n0", "n3")  # it states its order
+    path = write_night("n0", later)  # it states its order
     assert list(list_blocks(directory)) == [path]
 
 

@@ -87,7 +87,7 @@ class Journal:
         """Return the plans that may follow this delivery, although their `previous` omits it.
 
         Either their names sort later, or those do not show that they are earlier, and their chain
-        of `previous` ends at a name without a journal.
+        of `previous` ends at a name without a journal or continues from `previous`.
         """
         predecessors = self._read_predecessors()
 
@@ -103,7 +103,9 @@ class Journal:
 
         def is_detached(name: str) -> bool:
             if not has_same_form(name, self._name):
-                return linked.isdisjoint(list_chain(name))
+                chain = list_chain(name)
+                is_fork = previous is not None and previous in chain and self._name not in chain
+                return is_fork or linked.isdisjoint(chain)
             return split_night_name(name) > latest and self._name not in list_chain(name)
 
         return self._load_delivery_plans(filter(is_detached, predecessors.keys() - linked))

@@ -37,8 +37,12 @@ async def prepare_models(leader, code="null_value"):
     return may_end
 
 
-def submit_run(leader, **settings):
-    request = RunRequest(dataset="claims", snapshot="latest", **settings)
+def get_latest_snapshot(leader):
+    return leader.repository.datasets["claims"].latest_snapshot
+
+
+def submit_run(leader, snapshot="latest", **settings):
+    request = RunRequest(dataset="claims", snapshot=snapshot, **settings)
     return leader.runs.submit_run(request, UNNAMED_SUBMITTER)
 
 
@@ -58,15 +62,33 @@ async def test_run_waits_for_the_quota_that_its_jobs_fill(tmp_path, monkeypatch)
 
 
 @run_in_event_loop
-async def test_waiting_run_leaves_half_of_the_quota_to_other_jobs(tmp_path, monkeypatch):
+async def test_backfill_leaves_half_of_the_quota_to_other_jobs_and_its_night(tmp_path, monkeypatch):
     monkeypatch.setattr(job_submissions, "MAXIMUM_UNFINISHED_JOB_COUNT", MODEL_COUNT)
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
-        may_end = await prepare_models(leader)
-        run = await submit_run(leader)
+        may_end, earlier = await prepare_models(leader), get_latest_snapshot(leader)
+        await commit_files(leader.repository, "a", "b")
+        leader.jobs.is_delayed = lambda *_: True
+        runs = [await submit_run(leader, snapshot=earlier)]
         await wait_until(lambda: len(leader.jobs.active) >= 3)
         await asyncio.sleep(0.1)
-        for _ in range(2):
-            await leader.jobs.submit_job(SUBMISSION)
+        await leader.jobs.submit_job(SUBMISSION)
+        runs.append(await submit_run(leader))
+        await wait_until(lambda: len(leader.jobs.active) == MODEL_COUNT)
+        may_end.set()
+        for run in runs:
+            assert await list_statuses(leader, run) == ["refused"] * MODEL_COUNT
+
+
+@run_in_event_loop
+async def test_end_of_any_job_frees_the_quota_for_a_run(tmp_path, monkeypatch):
+    monkeypatch.setattr(job_submissions, "MAXIMUM_UNFINISHED_JOB_COUNT", 2)
+    async with run_leader(SqliteStore(tmp_path)) as (leader, _):
+        may_end, job = await prepare_models(leader), await leader.jobs.submit_job(SUBMISSION)
+        run = await submit_run(leader)
+        await wait_until(lambda: len(leader.jobs.active) == 2)
+        await asyncio.sleep(0.1)
+        await leader.jobs.cancel_job(job.job_id)
+        await wait_until(lambda: len(leader.jobs.list_run_tasks()) == 2)
         may_end.set()
         assert await list_statuses(leader, run) == ["refused"] * MODEL_COUNT
 

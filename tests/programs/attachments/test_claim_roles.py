@@ -155,6 +155,13 @@ def test_mean_per_another_unit_is_not_the_cost_of_one_claim(unit):
         assert expected == pytest.approx(ROWS.amount.sum(), 1e-3)
 
 
+def test_formula_does_not_multiply_a_count_by_a_tweedie_total():
+    cost = fewround.fit(ROWS, "amount ~ cover", family="tweedie", power=1.5)
+    models = {"count": fit_frequency(*FREQUENCIES[0]), "cost": cost}
+    with pytest.raises(RefusalError, match="may be the total"):
+        fewround.fit(ROWS, "I(predict(count) * predict(cost)) ~ 1", models=models)
+
+
 def test_probability_of_a_claim_is_not_the_exposure_of_a_severity():
     occurrences = fewround.fit(ROWS, "I(claims > 0) ~ cover", family="binomial")
     with pytest.raises(RefusalError, match="predicts only whether"):

@@ -221,3 +221,11 @@ def test_factor_with_one_level_prices_no_other_label(check_query, formula, decim
     table = pa.table({"area": ["A", "B", None], "fuel": ["a"] * 3, "age": [30] * 3, "x": [1] * 3})
     check_query(fit.render_sql(decimals=decimals), table, predict_each_row(fit, table), 1e-7)
     assert np.isnan(predict_each_row(fit, table)[1:]).all()
+
+
+@pytest.mark.parametrize("decimals", [None, 9])
+def test_column_that_was_always_null_prices_only_nulls(check_query, decimals):
+    rows = pa.table({"channel": pa.nulls(4, pa.string()), "y": [1, 2] * 2})
+    fit = fewround.fit(rows, "y ~ C(channel, missing='none')")
+    table = pa.table({"channel": [None, "web"]})
+    check_query(fit.render_sql(decimals=decimals), table, [1.5, math.nan], 1e-3)

@@ -11,6 +11,7 @@ _MAXIMUM_SUBMISSION_BYTES = 2**28
 _BYTES_PER_VALUE = 64
 _SUBMITTER_SHARE = 0.5  # of each limit, for one name that may not commit
 _SUBMIT_ROLE_SHARE = 0.9  # for all such names together
+_LATEST_RUN_RATIO = 9  # to the free part of each limit, so that backfills do not stop their night
 
 
 class JobUsage(NamedTuple):
@@ -44,10 +45,13 @@ def check_embedded_size(byte_count: int, submitter: Submitter) -> None:
         )
 
 
-def check_quotas(new: JobUsage, unfinished: Sequence[JobUsage], maximum_count: int) -> None:
+def check_quotas(
+    new: JobUsage, unfinished: Sequence[JobUsage], maximum_count: int, is_latest: bool = False
+) -> None:
+    """`is_latest` states that the new job reads the latest snapshot of its dataset."""
     check_embedded_size(new.byte_count, new.submitter)
     if new.run_dataset:
-        _check_run_share(new.run_dataset, unfinished, maximum_count)
+        _check_run_share(new.run_dataset, unfinished, maximum_count, is_latest)
     jobs = [*unfinished, new]
     quotas = [("the cluster", jobs, 1.0)]
     if not new.submitter.has_role("commit"):
@@ -68,10 +72,13 @@ def check_quotas(new: JobUsage, unfinished: Sequence[JobUsage], maximum_count: i
             )
 
 
-def _check_run_share(dataset: str, unfinished: Sequence[JobUsage], maximum_count: int) -> None:
+def _check_run_share(
+    dataset: str, unfinished: Sequence[JobUsage], maximum_count: int, is_latest: bool
+) -> None:
     """Limit a dataset's runs to as much as stays free, so that their delays stop no other job."""
     own_sizes = [job.byte_count for job in unfinished if job.run_dataset == dataset]
     free_bytes = _MAXIMUM_UNFINISHED_BYTES - sum(job.byte_count for job in unfinished)
-    if len(own_sizes) > maximum_count - len(unfinished) or sum(own_sizes) > free_bytes:
+    ratio, free_count = _LATEST_RUN_RATIO if is_latest else 1, maximum_count - len(unfinished)
+    if len(own_sizes) > ratio * free_count or sum(own_sizes) > ratio * free_bytes:
         message = f"The runs of dataset {dataset!r} have their share of the unfinished jobs."
         raise ApiError("too_many_jobs", f"{message} Wait for some of them, or cancel some.")

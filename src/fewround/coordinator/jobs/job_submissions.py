@@ -151,7 +151,8 @@ class JobSubmissions:
             usages = self._active_jobs.list_usages() + [
                 x.usage for x in self._unsaved_jobs.values()
             ]
-            check_quotas(usage, usages, MAXIMUM_UNFINISHED_JOB_COUNT)
+            is_latest = status.snapshot == dataset.latest_snapshot
+            check_quotas(usage, usages, MAXIMUM_UNFINISHED_JOB_COUNT, is_latest)
             if check.refusal:
                 status = replace(status, status="refused", reason=check.refusal)
                 await self._results.save_final_status(status, encode_unsuccessful_job(status, None))

@@ -251,7 +251,8 @@ class ModelJobs:
         except ApiError as error:
             others = [*self._jobs.list_run_tasks(), *self._submissions - {has_ended}]
             if error.code == "too_many_jobs" and others:
-                raise _QuotaError(others) from None
+                tasks = (job.task for job in self._jobs.active.values())
+                raise _QuotaError([*others, *tasks]) from None
             raise
         finally:
             self._submissions.remove(has_ended)

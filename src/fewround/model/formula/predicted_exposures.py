@@ -60,9 +60,9 @@ def check_claim_units(expression: Expression) -> None:
     """Refuse the product of a predicted count and one severity that may not price one claim."""
     multipliers, divisors = _split_product(expression)
     has_count = _count_predictions(expression, _is_count) > 0
-    if len(multipliers) > 1 and has_count and _count_predictions(expression, _is_severity) == 1:
+    if len(multipliers) > 1 and has_count and _count_predictions(expression, _is_cost) == 1:
         for pair in permutations(map(_list_predictions, multipliers), 2):
-            for count, cost in product(filter(_is_count, pair[0]), filter(_is_severity, pair[1])):
+            for count, cost in product(filter(_is_count, pair[0]), filter(_is_cost, pair[1])):
                 check_claim_unit(
                     *(read_component(str(x.constants[2])).design for x in (count, cost))
                 )
@@ -88,6 +88,10 @@ def _count_predictions(node: Expression, is_selected: Callable[[Expression], boo
     if node.operator == "divide":
         return counts[0] - counts[1]
     return sum(counts) if node.operator == "multiply" else max(counts, default=0)
+
+
+def _is_cost(node: Expression) -> bool:
+    return load_component(node)[0].specification.family in ("gamma", "tweedie")
 
 
 def _is_count(node: Expression) -> bool:

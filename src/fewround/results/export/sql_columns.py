@@ -38,6 +38,12 @@ def read_column(query: Query, name: str, column_type: ColumnType, accepts_times:
     return _read_number(query, name, column_type)
 
 
+def read_null_column(query: Query, name: str) -> Value:
+    """A column that was null in all fitted rows has no type, so no other value has a price."""
+    query.reject_rows(f"{query.read_column(name, 'any type, but only NULL')} IS NOT NULL")
+    return Value("number", query.bind_value(f"CAST(NULL AS {DOUBLE})", name))
+
+
 def _convert_by_type(query: Query, name: str, branches: list[tuple[str, str]]) -> str:
     """Return the first of `branches` that applies, and reject a row whose value has none."""
     column, value = query.refer_to_column(name), query.bind_value(format_case(branches), name)

@@ -21,7 +21,7 @@ from fewround.results.export.sql_arithmetic import (
     limit_argument,
     translate_arithmetic,
 )
-from fewround.results.export.sql_columns import read_column
+from fewround.results.export.sql_columns import read_column, read_null_column
 from fewround.results.export.sql_comparisons import (
     COMPARISON_SYMBOLS,
     align_times,
@@ -87,7 +87,8 @@ class Translator:
     def _translate_node(self, expression: Expression) -> Value:
         query, operator, constants = self.query, expression.operator, expression.constants
         if operator == "column":
-            name = str(constants[0])
+            if (name := str(constants[0])) not in self._column_types:
+                return read_null_column(query, name)
             return read_column(
                 query, name, self._column_types[name], name in self._time_label_names
             )
