@@ -67,6 +67,25 @@ def test_first_commit_refuses_a_double_export():
     assert compare_files({}, leftover, "none") == {}
 
 
+@pytest.mark.parametrize("duplicate_count", [0, 20])
+@pytest.mark.parametrize("shared_count", [100, 1000, 1900])
+@pytest.mark.parametrize("file_count", [2, 30])
+def test_first_commit_refuses_a_partial_retry(file_count, shared_count, duplicate_count):
+    files = draw_distinct(np.random.default_rng(0), file_count, 2000)
+    files[0] = np.r_[files[0], files[0][:duplicate_count]]
+    files[1][-shared_count:] = files[0][2000 - shared_count : 2000]
+    assert compare_files({}, name_files("a", files), None) == {"a/0": {"a/1"}, "a/1": {"a/0"}}
+
+
+@pytest.mark.parametrize("value_count", [10**3, 10**4, 10**5, 10**6])
+@pytest.mark.parametrize("row_counts", [(2000, 2000), (100, 20_000), (5000, 5000, 5000)])
+def test_first_commit_accepts_few_files_that_share_rows_by_chance(value_count, row_counts):
+    for seed in range(10):
+        generator = np.random.default_rng(seed)
+        files = [generator.integers(value_count, size=count) for count in row_counts]
+        assert compare_files({}, name_files("a", files), None, seed) == {}
+
+
 @pytest.mark.parametrize("kind", sorted(CORRECT_DELIVERIES.keys() - {"2e+00_values"}))
 def test_copy_of_a_file_is_found_in_any_data(kind):
     generator = np.random.default_rng(0)
@@ -165,3 +184,9 @@ def test_few_repeated_rows_among_many_new_ones_are_found():
     new = np.concatenate([len(kept) + np.arange(90_000), kept[::250_000]])
     for salt in range(10):
         assert find_repeated_files([kept], [new], salt=salt) == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="distinct records can be equal")
+def test_first_commit_refuses_rows_that_a_retried_task_wrote_twice_in_one_file():
+    (rows,) = draw_distinct(np.random.default_rng(0), 1, 10_000)
+    assert compare_files({}, {"a/0": np.r_[rows, rows[:200]]}, None)

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import permutations
 from typing import NamedTuple
 
 import numpy as np
@@ -24,6 +25,9 @@ from fewround.protocol.deliveries import RowIdentity
 from fewround.protocol.hash_samples import HASH_LIMIT
 
 _COLLISION_PROBABILITY = 1e-6  # that hash collisions alone refuse a commit
+# Independent files share at most as many rows as they repeat themselves, on average. They share
+# this many more than twice that number with a probability below 1e-11.
+_SHARED_ROW_MARGIN = 50
 Partners = defaultdict[str, set[str]]  # by new block, the blocks that have some of its rows
 
 
@@ -57,7 +61,7 @@ def find_repeats(
     """Return the new blocks that repeat rows.
 
     A key counts as "all_columns", since only its columns are hashed. None is for a commit that
-    chooses the identity by rows that repeat: it refuses only copies and doubled files.
+    chooses the identity by rows that repeat: it refuses only what a second export leaves.
     Each of `found_pairs` is a new block, and a kept one in which a search has found its rows.
     """
     new, committed = comparison.new, comparison.committed
@@ -78,7 +82,10 @@ def find_repeats(
         for key, other_key in found_pairs:
             partners[key].add(other_key)
     elif identity is None:
-        pairs += _find_doubled_files(new, _list_repeated_entries(comparison))
+        repeated = _list_repeated_entries(comparison)
+        twins = _select_twins(repeated)
+        pairs += _find_doubled_files(new, twins)
+        pairs += _find_overlapping_files(repeated, twins)
     blocks = np.unique(np.array(pairs, np.int64))
     block_ids = dict(zip(blocks.tolist(), comparison.get_ids(blocks), strict=True))
     for block, other in pairs:
@@ -126,15 +133,31 @@ def _pair_entries(repeated: Entries, new_count: int) -> BlockPairs:
     yield from (divmod(code, 2**32) for code in pairs[pairs >> 32 < new_count].tolist())
 
 
-def _find_doubled_files(new: HashIndex, repeated: Entries) -> BlockPairs:
+def _select_twins(repeated: Entries) -> Entries:
+    """Return the entries of the hashes that exactly two rows have."""
+    starts, sizes = locate_values(repeated.hashes, repeated.hashes)
+    totals = np.r_[0, np.cumsum(repeated.counts, dtype=np.int64)]
+    return repeated.select(totals[starts + sizes] - totals[starts] == 2)
+
+
+def _find_doubled_files(new: HashIndex, twins: Entries) -> BlockPairs:
     """Find the blocks of which every sampled row occurs exactly twice.
 
     An export that ran twice leaves them, so they are no evidence that rows may repeat.
     """
-    starts, sizes = locate_values(repeated.hashes, repeated.hashes)
-    totals = np.r_[0, np.cumsum(repeated.counts, dtype=np.int64)]
-    twins = repeated.select(totals[starts + sizes] - totals[starts] == 2)
     twin_counts = np.bincount(twins.blocks, minlength=new.block_count)
     is_doubled = (twin_counts == new.get_column("size")) & (twin_counts >= MINIMUM_DISTINCT_ROWS)
     if is_doubled.any():
         yield from (pair for pair in _pair_entries(twins, new.block_count) if is_doubled[pair[0]])
+
+
+def _find_overlapping_files(repeated: Entries, twins: Entries) -> BlockPairs:
+    """Find two blocks that share more `twins` than the dataset's other repeats explain.
+
+    The others are the hashes that repeat within a block, or that over two blocks have.
+    """
+    pairs = np.sort(twins.blocks[twins.counts == 1].astype(np.int64).reshape(-1, 2))
+    other_count = len(np.unique(repeated.hashes)) - len(pairs)
+    codes, shared_counts = np.unique(pairs[:, 0] << 32 | pairs[:, 1], return_counts=True)
+    for code in codes[shared_counts > 2 * other_count + _SHARED_ROW_MARGIN].tolist():
+        yield from permutations(divmod(code, 2**32), 2)

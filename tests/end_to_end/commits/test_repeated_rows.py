@@ -380,11 +380,12 @@ def test_key_without_the_partition_column_decides_on_a_similar_label(site):
     assert site.commit() == 2 * ROW_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it compares only whole files")
 def test_first_commit_refuses_a_file_that_repeats_half_of_another(site):
     retry = pa.concat_tables([POLICIES[0][ROW_COUNT // 2 :], POLICIES[1]])
-    with pytest.raises(CommitRefusedError):
+    with pytest.raises(CommitRefusedError, match=r"part-1 \(rows of part-0\).*identity none"):
         site.commit_tables([POLICIES[0], retry])
+    site.cluster.client.create_dataset(site.name, 2, row_identity="none")
+    assert site.commit() == ROW_COUNT + len(retry)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a row's hash has its time")
