@@ -24,6 +24,7 @@ from fewround.datasets.scan_resolver import (
     PIECE_CAUSE,
     REPLICA_CAUSE,
     Ambiguities,
+    iterate_coincident_copies,
     iterate_lost_blocks,
     iterate_new_blocks,
     iterate_piece_labels,
@@ -227,12 +228,9 @@ class _ListResolver:
         return {
             **self._ambiguities,
             COINCIDENCE_CAUSE: (
-                describe_block(block)
-                for key, count in (self._copy_counts.items() if request.expect_rows is None else ())
-                if count > 1
-                and key not in parent
-                and (block := self._replicas.active.whole.get(key))
-                if may_coincide(self._replicas.dataset, block, count)
+                map(describe_block, self._iterate_coincident_blocks())
+                if request.expect_rows is None
+                else ()
             ),
             PIECE_CAUSE: (
                 iterate_piece_labels(request.remove, self._changes, self._removed)
@@ -252,6 +250,18 @@ class _ListResolver:
                 self._iterate_unlisted_files() if self._may_skip_delivery() else ()
             ),
         }
+
+    def _iterate_coincident_blocks(self) -> Iterator[HeldBlock]:
+        """Yield the listed blocks whose files on several workers may be distinct records."""
+        replicas, files = self._replicas, self._request.files or {}
+        for key, count in self._copy_counts.items():
+            block = replicas.active.whole.get(key) if count > 1 else None
+            if block and key not in self._parent and may_coincide(replicas.dataset, block, count):
+                yield block
+        for key, block in iterate_coincident_copies(self._changes):
+            locations = set(block.locations).difference(self._parent[key].locations)
+            if any(name in files or replicas.get_path(name) in files for name in locations):
+                yield block
 
     def _may_undo_append(self) -> bool:
         """Return whether the list may be an earlier snapshot's: it has its size, and adds none."""

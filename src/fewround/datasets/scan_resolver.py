@@ -101,6 +101,19 @@ def may_coincide(dataset: DatasetRecord, block: HeldBlock, copy_count: int) -> b
     return dataset.worker_local_paths and is_small and copy_count > dataset.replica_count
 
 
+def iterate_coincident_copies(changes: DiskChanges) -> Iterator[tuple[str, HeldBlock]]:
+    """Yield the committed blocks for which a further holder's file may be distinct records.
+
+    A file that is named after the block's id is the copy of a plan, and no writer's.
+    """
+    dataset = changes.replicas.dataset
+    for key, held in changes.iterate_held("relocated") if dataset.worker_local_paths else ():
+        writers = {name.partition(":")[0] for name in held.locations if held.id not in name}
+        is_extended = not writers.issubset(changes.blocks[key].holders)
+        if is_extended and may_coincide(dataset, held, len(writers)):
+            yield key, held
+
+
 def may_correct_replica(
     request: CommitRequest, block: HeldBlock, paths: PathIndex, removed: Container[str]
 ) -> bool:
@@ -322,6 +335,10 @@ class _ScanResolver:
         }
         if self._has_count:
             return ambiguities
+        ambiguities[COINCIDENCE_CAUSE] = chain(
+            ambiguities.get(COINCIDENCE_CAUSE, ()),
+            describe_kept(iterate_coincident_copies(changes), "on"),
+        )
         added = {item.block_id for item in self._additions} if request.reinstate else set()
         removed = (item for item in changes.iterate_held("removed") if item[0] not in added)
         degraded = (item for item in changes.iterate_held("degraded") if item[0] not in lost)

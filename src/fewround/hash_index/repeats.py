@@ -85,7 +85,8 @@ def find_repeats(
         repeated = _list_repeated_entries(comparison)
         twins = _select_twins(repeated)
         pairs += _find_doubled_files(new, twins)
-        pairs += _find_overlapping_files(repeated, twins)
+        copies = {block for block, _ in pairs}  # their originals repeat nothing
+        pairs += filter(copies.isdisjoint, _find_overlapping_files(repeated, twins))
     blocks = np.unique(np.array(pairs, np.int64))
     block_ids = dict(zip(blocks.tolist(), comparison.get_ids(blocks), strict=True))
     for block, other in pairs:
