@@ -150,3 +150,10 @@ def test_policy_years_that_equal_the_sum_of_their_renewals_are_read(
     second = second.assign(exposure=0.5) if has_equal_halves else second
     frame = pd.concat([sum_groups(second, "policy").assign(year=2023), second])
     assert len(read_table(write_csv(frame.sort_values(order)))) == 150
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a policy's year has the same cells")
+def test_unlabelled_subtotals_are_refused_without_a_control_total(write_csv):
+    rows = create_split_policies(np.ones(50))
+    subtotals = sum_groups(rows, "policy").assign(year=2023)
+    assert run_partition(write_csv(pd.concat([subtotals, rows]).sort_values("policy"))) == 3

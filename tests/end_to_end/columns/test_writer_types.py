@@ -202,6 +202,14 @@ def test_decimal_partitions_with_one_float64_need_to_be_text(cluster, directory,
             cluster.client.commit_dataset(directory.name)
 
 
+@pytest.mark.xfail(strict=True, raises=CommitRefusedError, reason="block ids have a float64")
+def test_decimal_partitions_with_one_float64_are_two_levels(cluster, directory):
+    table = create_table([Decimal(f"0.1234567890123456789{digit}") for digit in (1, 2)])
+    write_deltalake(directory, table, partition_by=["x"])
+    cluster.client.commit_dataset(directory.name)
+    assert len(cluster.client.fit(directory.name, "y ~ C(x)").params) == 2
+
+
 def test_typed_partition_of_a_table_is_text_only_by_a_declaration(cluster, directory):
     write_deltalake(directory, create_table(["01", "12"]), partition_by=["x"])
     cluster.client.commit_dataset(directory.name)

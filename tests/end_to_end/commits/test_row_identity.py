@@ -107,6 +107,17 @@ def test_delivery_leaves_out_a_partition_that_was_copied_under_another_value(sit
     assert count_fitted_rows(site, snapshot="south") == 2 * ROW_COUNT
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="two regions can be equal")
+@pytest.mark.parametrize("key", [None, ["policy_id", "region"]], ids=["keyless", "key"])
+def test_scan_refuses_a_partition_that_was_copied_under_another_value(site, key):
+    site.write_file("region=north/part", POLICIES[0])
+    site.cluster.client.create_dataset(site.name, 1, key=key)
+    site.commit()
+    site.write_file("region=elsewhere/part", POLICIES[0])
+    with pytest.raises(CommitRefusedError):
+        site.commit()
+
+
 def lose_samples_of_worker(site):
     """Leave w1 down, and a leader without a hash index."""
     for name in ("w1", "coordinator-1"):
