@@ -20,6 +20,8 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Expiry, reverts and the deletion of a dataset](dataset-history.md) | Current, except that [Needed copies](needed-copies.md) replaces the rules for what may be deleted |
 | [Commits that visit only the changed files](block-tables.md) | Current, except that [Commits of explicit deliveries](explicit-commits.md) replaces the rules that read the tables, and [Blocks by integer index, and checkpoints](block-indices.md) their containers |
 | [A commit's hashes as exchanges of the core](commit-exchanges.md) | Current |
+| [Repeated rows that still count twice](remaining-repeats.md) | Current |
+| [Changes that a scan cannot see](unobservable-changes.md) | Current |
 | [The hash index as runs on disk](hash-index.md) | Current, except that [A recorded row identity](row-identity.md) replaces the statistical tests |
 | [Finding repeated rows](repeated-rows.md) | Current, except that [A recorded row identity](row-identity.md) replaces the tests for legitimate repeats |
 | [Delta tables](delta-tables.md) | Current, except that [The table resolver](table-resolver.md) replaces the rules for commits and jobs, and [Shared storage](shared-storage.md) two refusals |
@@ -55,6 +57,7 @@ describes the present product. Add each new entry to this index, and mark the en
 | [Periods are declared](declared-periods.md) | Current |
 | [Saved fits are upgraded once, on loading](upgrade-of-saved-fits.md) | Current |
 | [Totals in CSV files](csv-totals.md) | Current |
+| [Input that has two readings](unobservable-values.md) | Current |
 | [Reading a CSV file](csv-speed.md) | Current |
 | [Binding a formula to the data](formula-binding.md) | Current |
 | [Splines](splines.md) | Current |

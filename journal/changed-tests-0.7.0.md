@@ -241,3 +241,7 @@ These changed without an entry, and are no weaker:
 
 - `MEAN_COSTS` in `tests/programs/attachments/test_claim_roles.py` has `amount / paid / 1` for `amount / paid`, because a divisor with another name than the
   frequency's count [must be stated to count claims](bugs/prices/mean-per-another-unit.md). A new test requires the refusal of the former response.
+
+## A partial retry
+
+- `test_first_commit_refuses_a_file_that_repeats_half_of_another` is no longer an expected failure. It also requires the refusal's files, and that its remedy works.

@@ -42,7 +42,7 @@ by path or by size, through prefix sums of their digests. The orders of all bloc
 ## What is lost
 
 - Under `none`: a part of a file among new rows, and a compaction whose inputs are adjacent in neither order.
-- In the commit that chooses the identity: repeats that make up no whole file. It prints their share.
+- In the commit that chooses the identity: repeats that make up no whole file. It prints their share. Since 0.7.0, it [refuses most partial retries](remaining-repeats.md).
 - Without a key, rows of plain files that are exported again after a column was dropped, as in 0.5.0. A Delta log states
   the drop, so those columns stay out of the hashes. Deleting that rule let a repeated batch commit, and it was restored.
 - A partition that is copied under another value, with a key that has the partition column or without a key.
