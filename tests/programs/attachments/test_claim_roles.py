@@ -1,5 +1,7 @@
 """A combination of fits counts each exposure and each claim count once, or is refused."""
 
+import re
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -136,10 +138,10 @@ def test_export_refuses_a_severity_of_a_stored_total(response, options):
         fewround.fit(ROWS, f"I({response}) ~ cover", models=models)
 
 
-@pytest.mark.parametrize("unit", ["years", "value", "paid"])
+@pytest.mark.parametrize("unit", ["years", "value", "paid", "years * claims"])
 def test_mean_per_another_unit_is_not_the_cost_of_one_claim(unit):
     frequency = fit_frequency(*FREQUENCIES[0])
-    severity = fit_severity(f"I(amount / {unit})", {"weights": unit})
+    severity = fit_severity(f"I(amount / ({unit}))", {"weights": unit})
     models, roles = {"count": frequency, "cost": severity}, {"amount": "amount"}
     calls = [
         lambda: frequency.render_sql(severity),
@@ -148,7 +150,7 @@ def test_mean_per_another_unit_is_not_the_cost_of_one_claim(unit):
         lambda: fewround.evaluate(frequency, ROWS.drop(columns="paid"), severity=severity, **roles),
     ]
     for call in calls:
-        with pytest.raises(RefusalError, match=f"a mean per unit of {unit}"):
+        with pytest.raises(RefusalError, match=re.escape(f"a mean per unit of {unit}")):
             call()
     if unit == "paid":  # the rows show that it is the count
         expected = fewround.evaluate(frequency, ROWS, severity=severity, **roles)["expected"]

@@ -125,7 +125,7 @@ def _has_stated_unit(design: Design, units: set[str]) -> bool:
     weight_names = set(_list_weight_columns(design))
     for divisor in _list_divisors(design):
         names = set(list_columns(divisor))
-        is_weighted = bool(weight_names & units) and weight_names <= names
+        is_weighted = bool(weight_names) and weight_names <= names & units
         if divisor == ONE or is_weighted or (names and names <= units):
             return True
     return False
@@ -146,7 +146,7 @@ def create_unit_refusal(severity: Design, unit: Input) -> RefusalError:
     message = (
         f"The severity model's response {severity.roles.response.name} is a mean per unit of"
         f" {unit.name}, which is not the frequency model's claim count. If it is the cost of one"
-        f" claim, state that with a further divisor of 1, as in I(amount / {unit.name} / 1)."
+        f" claim, state that with a further divisor of 1, as in I(amount / n / 1)."
         " Otherwise divide by the claim count instead."
     )
     return _create_refusal(message, unit)
