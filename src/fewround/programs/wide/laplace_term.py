@@ -18,8 +18,8 @@ from fewround.protocol.exchange import Steps, run_exchange
 # and a relative one.
 _STALE_DEGREES_OF_FREEDOM, _STALE_SHARE = 0.05, 0.02
 _SOLUTION_TOLERANCE = 1e-2
-# The probes' noise grows with the degrees of freedom for each row, and so does their number.
-_MINIMUM_PROBE_COUNT, _PROBES_PER_LEVERAGE = 16, 512
+# The completion's error and the probes' noise grow with the degrees of freedom for each row.
+_NEGLIGIBLE_LEVERAGE, _MINIMUM_PROBE_COUNT, _PROBES_PER_LEVERAGE = 0.01, 16, 512
 _MAXIMUM_ENTRY_COUNT = 2**20  # parameters times probes
 
 
@@ -69,9 +69,9 @@ def _compute_covariances(
     )
     covariances, count = np.vstack([curvature.dense_inverse, *parts]), structure.dense_count
     covariances[count:, 0] += np.concatenate(variances) / 2
-    if exact is None:
-        return covariances, None
     leverage = posterior.degrees_of_freedom / posterior.objective.dense.totals.observation_count
+    if exact is None or leverage < _NEGLIGIBLE_LEVERAGE:
+        return covariances, None
     probe_count = min(int(_PROBES_PER_LEVERAGE * leverage), _MAXIMUM_ENTRY_COUNT // structure.size)
     probe_count = max(probe_count, _MINIMUM_PROBE_COUNT)
     left, right = yield from _sample_covariance_error(exact, probe_count)

@@ -183,12 +183,24 @@ def list_moving_terms(
     posterior: Posterior, information: Information, estimate: FloatArray, dispersion: float
 ) -> Steps[list[str]]:
     """Return the terms whose estimated strength is no stationary point of the criterion."""
-    objective, solutions = posterior.objective, None
-    if objective.laplace_term and information.blocks[1:]:
-        exact = ExactCurvature(objective, information, posterior.curvature)
-        parts = multiply_each_penalty(objective, estimate)
-        solutions = yield from exact.solve(parts, _COMPARISON_TOLERANCE)
+    objective = posterior.objective
+    names = _name_moving_terms(
+        posterior, information, _compute_gradient(posterior, estimate, dispersion)
+    )
+    if not (names and objective.laplace_term and information.blocks[1:]):
+        return names
+    # The completion's slopes of the Laplace term can be too inexact.
+    exact = ExactCurvature(objective, information, posterior.curvature)
+    parts = multiply_each_penalty(objective, estimate)
+    solutions = yield from exact.solve(parts, _COMPARISON_TOLERANCE)
     gradient = _compute_gradient(posterior, estimate, dispersion, solutions)
+    return _name_moving_terms(posterior, information, gradient)
+
+
+def _name_moving_terms(
+    posterior: Posterior, information: Information, gradient: FloatArray
+) -> list[str]:
+    objective = posterior.objective
     shares = gradient / np.maximum(objective.ranks - posterior.traces, 1.0)
     has_no_variance = (
         np.log(objective.strengths) > list_log_limits(objective, information)[:, 1] - 1
