@@ -34,3 +34,16 @@ The attempt scales χ² to the variance 2 df + Σ 1 / E.
 | 0.3, with nearly equal cells | 0.055; 0.002 | 0.001; 0 |
 
 That variance ignores the fitted margins, so the scaled test loses most of its power. The right one needs each row's leverage in each pair's model, which is a pass for each of up to 1,000 pairs. The screen keeps the p-value of R's `add1`.
+
+## The highest maximum
+
+One logit model with 900 rows and two factors has a curve with 3.4 degrees of freedom in its wide form, and one with 1.0 in its dense form. Summing the Laplace term ten times as strictly moved neither, so both are stationary.
+Each search compares other maxima with the term of its own, which is linear in the estimate. An exact comparison needs a converged fit at each, and even that proves nothing about a maximum that no start reaches. It is not built.
+
+## More than two rounds
+
+The brief's one or two rounds rest on a pilot within a few standard errors. A sample has no rows for most levels of a wide factor, so its first round is that pilot. The second gives the border and the strengths, and only a third can have the exact score at them.
+A pilot of local fits would have to send as much as a round. Estimated strengths then add rounds until they are stationary, since each changes the estimate at which the next is found.
+
+A cubic in a log-normal column took 2 or 3 rounds on 200,000 rows, with a largest value of up to 800,000 medians. The slow fits are those in which one claim-free row dominates a column: a Newton step lowers its predictor by about 1, however far it must go.
+Each such round is an exact step that the certificate rejects, so stopping after two would return a wrong answer.

@@ -7,6 +7,8 @@ from scipy.optimize import minimize
 
 import fewround
 from tests.support.extended_precision import fit_reference
+from tests.support.nested_models import create_nested_model, measure_drift
+from tests.support.wide_models import create_sparse_rows
 
 FORMULA = "claims ~ C(region, credibility=auto) * year"
 
@@ -64,3 +66,15 @@ def test_sparse_levels_do_not_depend_on_the_start(seed):
     check_agreement(
         first, fewround.fit(frame, formula.format("auto"), family="binomial", start=start)
     )
+
+
+def test_overshoot_of_the_pilot_does_not_remove_all_shrinkage():
+    """At saturated levels, the quadratic model predicts a decrease of 10⁵ times the deviance."""
+    rows = create_sparse_rows(18_000, (150, 100), (1.5, 1.5), period_count=60, rate=0.03)
+    rows = rows.assign(make=rows.vehicle // 20, age=(rows.age + 10) % 72)
+    model = create_nested_model(rows, "has_claim", "s(age)", is_crossed=True)
+    dense, wide = (
+        fewround.fit(rows, formula, **model.options)
+        for formula in (model.dense_formula, model.wide_formula)
+    )
+    assert measure_drift(dense, wide) < 0.05

@@ -198,3 +198,9 @@ def test_smooth_term_with_two_maxima_has_one_result():
     rows = create_sparse_rows(900, (150, 100), (1.5, 1.5))
     rows = rows.assign(make=rows.vehicle // 20, age=(rows.age + 10) % 72)
     check_wide_form(create_nested_model(rows, "has_claim", "s(age)", is_crossed=True))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pilot has no wide levels")
+def test_wide_factor_takes_two_rounds():
+    model = create_nested_model(draw_nested_rows(3), "claims", "age")
+    assert fewround.fit(model.rows, model.wide_formula).result.manifest.diagnostics.round_count <= 2

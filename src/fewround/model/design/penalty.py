@@ -142,6 +142,11 @@ class Penalty:
     def has_estimated_strength(self) -> bool:
         return any(group.is_estimated for group in self.groups)
 
+    def limit_strength_changes(self, limit: float) -> "Penalty":
+        """Return the penalty whose log strengths may change by at most `limit` in a round."""
+        groups = (replace(x, log_change_limit=min(x.log_change_limit, limit)) for x in self.groups)
+        return replace(self, groups=tuple(groups))
+
     def replace_strengths(self, strengths: Sequence[float]) -> "Penalty":
         pairs = zip(self.groups, strengths, strict=True)
         return replace(self, groups=tuple(replace(group, strength=float(x)) for group, x in pairs))

@@ -69,8 +69,6 @@ def add_laplace_term(objective: Objective, step: NewtonStep) -> Steps[NewtonStep
     if result.overflow_count:
         return step
     if is_settled:
-        limits = (min(group.log_change_limit, _REFINED_LOG_CHANGE) for group in penalty.groups)
-        pairs = zip(penalty.groups, limits, strict=True)
-        penalty = replace(penalty, groups=tuple(replace(x, log_change_limit=y) for x, y in pairs))
+        penalty = penalty.limit_strength_changes(_REFINED_LOG_CHANGE)
     term = LaplaceTerm(result.gradient, penalized.degrees_of_freedom)
     return compute_newton_step(replace(objective, penalty=penalty, laplace_term=term), step.sums)

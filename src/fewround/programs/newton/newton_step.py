@@ -30,6 +30,9 @@ from fewround.protocol.exchange import Steps, run_exchange
 
 _OVERFLOW_CHANGE = 700.0  # its exponential is finite, and beyond every tolerance
 _MAXIMUM_CORRECTED_CHANGE = 50.0
+# A quadratic model that predicts this multiple of the deviance as its decrease has saturated rows.
+# Its strengths would fall without bound, so their logarithms change by at most the second number.
+_INVALID_DECREASE_RATIO, _INVALID_LOG_CHANGE = 100.0, 2.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -138,13 +141,23 @@ def compute_newton_step(objective: Objective, sums: RoundSums) -> NewtonStep:
 def _compute_penalized_step(objective: Objective, penalty: Penalty, sums: RoundSums) -> NewtonStep:
     estimate_dispersion = partial(estimate_credibility_dispersion, objective, sums)
     model = create_quadratic_model(penalty, sums.estimate, sums.gradient, sums.hessian)
-    step = solve_with_strengths(
-        penalty,
-        model,
-        estimate_dispersion,
-        objective.laplace_term.gradient if objective.laplace_term else None,
-        not objective.family.curvature_rate,
+    solve = partial(
+        solve_with_strengths,
+        model=model,
+        get_dispersion=estimate_dispersion,
+        determinant_gradient=objective.laplace_term.gradient if objective.laplace_term else None,
+        is_exact=not objective.family.curvature_rate,
     )
+    step = solve(penalty)
+    if (
+        step
+        and penalty.has_estimated_strength
+        and objective.family.curvature_rate
+        and step.deviance_decrease > _INVALID_DECREASE_RATIO * sums.deviance
+        and (step := solve(penalty.limit_strength_changes(_INVALID_LOG_CHANGE)))
+    ):
+        strengths = [group.strength for group in step.penalty.groups]
+        step = replace(step, penalty=penalty.replace_strengths(strengths))
     if step is None:
         return NewtonStep(objective, sums, np.zeros(len(model.score)), Decomposition(sums.hessian))
     if sums.is_sampled:
