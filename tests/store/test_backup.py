@@ -305,3 +305,21 @@ async def test_restore_makes_small_writes_to_etcd(tmp_path, empty_etcd):
     await target.close()
     sizes = [sum(map(len, call.args[1].values())) for call in target.write.call_args_list]
     assert sum(sizes) > 1_200_000 and max(sizes) <= 2**18
+
+
+@run_in_event_loop
+async def test_restore_continues_after_a_lost_lease(tmp_path, empty_etcd):
+    await create_backup(Site(tmp_path / "source"), path := tmp_path / "backup.zip")
+    target = EtcdStore(empty_etcd.endpoints)
+    write, revoked = target.write, []
+
+    async def revoke_and_write(number, values, *arguments, **keywords):
+        if "results/finished/000002" in values and not revoked:
+            revoked.append(await target._revoke_lease(target._lease))
+        await write(number, values, *arguments, **keywords)
+
+    target.write = revoke_and_write
+    await target.acquire_leadership("restore")
+    await restore_backup(target, read_backup(path), overwrite=False)
+    async with open_repository(target) as repository:
+        assert revoked and await repository.load_result("finished") == RESULT

@@ -37,6 +37,7 @@ from fewround.store.fenced_store import (
 from fewround.store.interface import (
     MAXIMUM_WRITE_BYTES,
     ConflictError,
+    LeadershipLostError,
     Store,
     StoreCorruptionError,
     StoreError,
@@ -65,6 +66,7 @@ from fewround.store.verification import (
 _LOCAL_HEADER_BYTES = 30  # of a ZIP member, without its name
 _ENTRY_OVERHEAD_BYTES = 256  # its key, and the database's own fields
 _PAGE_BYTES = 4096
+_LEASE_RETRY_SECONDS = 60
 _ETCD_WRITE_BYTES = 2**18  # a member's memory is twice the size of its last 6,000 writes
 _MEMBER_SUFFIX = ".entry"  # a ZIP member whose name ends with a slash is a directory
 
@@ -185,11 +187,12 @@ async def restore_backup(
         sizes = [len(value) for _, value in values]
     await store.check_capacity(sum(map(_bound_stored_bytes, sizes)))
     damaged_keys = [x for x in keys if not (HEAD_KEY.startswith(x) or x.startswith(ALL_PREFIXES))]
-    await _write_head(store, replace(head, is_restoring=True), (*ALL_PREFIXES, *damaged_keys))
+    restoring_head = replace(head, is_restoring=True)
+    await _write_head(store, restoring_head, (*ALL_PREFIXES, *damaged_keys))
     try:
         unused_bytes = MAXIMUM_WRITE_BYTES - _ETCD_WRITE_BYTES if store.has_write_limit else 0
         for group in filter(None, group_entries(values, unused_bytes)):
-            await store.write(store.leadership_number, group)
+            await _write_group(store, group, restoring_head)
         await _write_head(store, head)
     except (StoreError, zipfile.BadZipFile) as error:
         raise StoreFormatError(
@@ -208,6 +211,20 @@ async def accept_current_content(store: Store) -> StoreContent:
     return _count_content(
         await list_keys(store, DATASET_PREFIX) + await list_keys(store, JOB_PREFIX)
     )
+
+
+async def _write_group(store: Store, group: Mapping[str, bytes], head: Head) -> None:
+    """Regain a lost lease, since a restore of gigabytes is likely to meet a stall of etcd."""
+    try:
+        await store.write(store.leadership_number, group)
+    except LeadershipLostError as error:
+        try:
+            await asyncio.wait_for(store.acquire_leadership("restore"), _LEASE_RETRY_SECONDS)
+        except TimeoutError:
+            raise error from None
+        if await read_head(store) != head:  # another restore has begun
+            raise
+        await store.write(store.leadership_number, group)
 
 
 def _verify_store(records: Mapping[str, bytes], blob_errors: BlobErrors) -> None:
