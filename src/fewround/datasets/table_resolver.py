@@ -210,7 +210,8 @@ class _TableResolver:
         log = max((logs[worker] for worker in sources), key=_get_precedence)
         log = replace(log, unlisted_count=max(logs[worker].unlisted_count for worker in sources))
         self._records[table.name] = self._create_record(table, log)
-        if mappings := (*self._mappings.get(log.table_id, ()), *log.mappings):
+        kept = (x for x in self._mappings.get(log.table_id, ()) if x not in log.replaced_mappings)
+        if mappings := (*kept, *log.mappings):
             self._mappings[log.table_id] = tuple(dict.fromkeys(mappings))
 
     def _list_versions(self, table: Table) -> dict[str, TableFiles]:

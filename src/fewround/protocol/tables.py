@@ -55,6 +55,7 @@ class TableLog(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # The last that `trim_history` has removed. They only reveal a log that joins two histories.
     trimmed_checksums: tuple[int, ...] = ()
     mappings: tuple[bytes, ...] = ()  # with `has_views`, its versions' encoded column mappings
+    replaced_mappings: tuple[bytes, ...] = ()  # the store's that one of `mappings` extends
 
     @property
     def content_revision(self) -> Revision:
@@ -104,7 +105,8 @@ class TableLog(Struct, frozen=True, kw_only=True, omit_defaults=True):
             -_TRIMMED_CHECKSUM_COUNT:
         ]
         checksums = self.checksums[-version_count:]
-        return replace(self, checksums=checksums, trimmed_checksums=trimmed, mappings=())
+        log = replace(self, mappings=(), replaced_mappings=())
+        return replace(log, checksums=checksums, trimmed_checksums=trimmed)
 
 
 class TableRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -1,5 +1,7 @@
 """Deletion vectors and column mapping in a Delta table that two workers have on their disks."""
 
+import asyncio
+import json
 import shutil
 
 import pyarrow as pa
@@ -7,6 +9,8 @@ import pytest
 from deltalake import write_deltalake
 
 from fewround import RefusalError
+from fewround.store.repository import Repository
+from fewround.store.sqlite import SqliteStore
 from tests.support.cluster import run_cluster
 from tests.support.shared_clusters import check_fit, create_rows, get_obstacle
 from tests.support.table_writers import edit_local_table, read_delta_rows
@@ -150,3 +154,21 @@ def test_snapshot_with_earlier_column_names_outlasts_the_log_and_the_state(clust
     cluster.restart("coordinator-1")
     cluster.recover()
     check_fit(cluster, "expired", rows, snapshot="first", delay_timeout=30)
+
+
+def test_new_comments_and_columns_add_no_saved_mapping(cluster):
+    editor = create_table(cluster, "comments")
+    for number in range(100, 104):
+        metadata = editor.list_actions("metaData")[-1]
+        schema = json.loads(metadata["schemaString"])
+        schema["fields"][0]["metadata"]["comment"] = str(number)
+        keys = {"delta.columnMapping.id": number, "delta.columnMapping.physicalName": f"c{number}"}
+        field = {"name": f"x{number}", "type": "long", "nullable": True, "metadata": keys}
+        schema["fields"] += [field] * (number % 2)
+        metadata["configuration"]["delta.columnMapping.maxColumnId"] = str(number)
+        editor.append_version({"metaData": metadata | {"schemaString": json.dumps(schema)}})
+        copy_table(cluster, "comments")
+        cluster.client.commit_dataset("comments")
+    store = SqliteStore(cluster.get_node("coordinator-1").state_directory)
+    dataset = asyncio.run(Repository.read(store)).datasets["comments"]
+    assert list(map(len, dataset.table_state.mappings.values())) == [1]

@@ -13,7 +13,7 @@ from functools import lru_cache
 from itertools import chain
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 from urllib.parse import unquote
 
 import msgspec
@@ -52,6 +52,8 @@ LOG_DIRECTORY = "_delta_log"
 
 _EXTERNAL_PATH = re.compile(r"/|\.\.(/|$)|[A-Za-z][A-Za-z0-9+.-]*:/")
 _WRITER_COLUMN = re.compile(r"_row-(id|commit-version)-col-|_change_type$|__is_cdc$")
+# Of a field's metadata. Spark's keys for collations and `CHAR` begin with two underscores.
+_MAPPING_KEYS = ("delta.columnMapping.", "delta.typeChanges", "__")
 _VERSION_NAME = re.compile(r"\d{20}\.json")
 
 
@@ -141,10 +143,26 @@ def add_committed_mappings(log: DeltaLog, committed: tuple[bytes, ...]) -> Delta
         msgspec.msgpack.decode(zstandard.decompress(x), type=TableMetadata) for x in committed
     )
     history = [*earlier, *(mapping or TableMetadata() for mapping in log.mappings)]
-    return replace(log, mappings=_list_mappings(history[::-1]), committed_mappings=committed)
+    mappings = _list_mappings(history[::-1])
+    encoded = tuple(map(_encode_mapping, mappings))
+    replaced = tuple(x for x in committed if x not in encoded)
+    table = log.table and msgspec.structs.replace(
+        log.table, mappings=encoded, replaced_mappings=replaced
+    )
+    return replace(log, table=table, mappings=mappings, committed_mappings=committed)
 
 
 def _encode_mapping(mapping: TableMetadata | None) -> bytes:
+    """Equal columns give equal bytes, whatever their comments, counters and order of keys."""
+
+    def select_metadata(node: dict[str, Any]) -> dict[str, Any]:
+        if isinstance(metadata := node.get("metadata"), dict):
+            node["metadata"] = {x: metadata[x] for x in metadata if x.startswith(_MAPPING_KEYS)}
+        return node
+
+    if mapping:
+        schema = json.loads(mapping.schema_string, object_hook=select_metadata)
+        mapping = msgspec.structs.replace(mapping, schema_string=json.dumps(schema, sort_keys=True))
     content = zstandard.compress(msgspec.msgpack.encode(mapping or TableMetadata()))
     return bytes(memoryview(content))  # the copy has no spare capacity
 
