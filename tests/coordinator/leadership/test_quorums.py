@@ -183,3 +183,9 @@ def test_last_worker_of_a_shared_dataset_needs_no_drained_or_former_one(
     assert quorums.plan_quorum(present, planned, {"a"}).workers == set(expected)
     planned = quorums.update_shared_holders(holders, [present], set())
     assert not quorums.is_blocked_by_retired_workers([present], planned, set())
+
+
+def test_cold_start_after_a_shutdown_needs_no_drained_worker():
+    holders = quorums.Holders(frozenset("abcd"), 2, draining_workers=frozenset("cd"))
+    saved = quorums.plan_shutdown((Quorum(frozenset("ab"), 1),), holders)
+    assert quorums.can_confirm_store(saved, set("ab"))

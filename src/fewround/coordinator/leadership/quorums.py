@@ -115,9 +115,10 @@ def plan_shutdown(saved: tuple[Quorum, ...], holders: Holders) -> tuple[Quorum, 
 
     It begins a change like any other, so the next write needs the `saved` quorums too.
     """
-    if saved[-1].workers >= holders.workers:
+    workers = holders.workers - holders.draining_workers  # those may be gone for good
+    if saved[-1].workers >= workers:
         return saved
-    return *saved, Quorum(holders.workers, math.ceil(len(holders.workers) / 2))
+    return *saved, Quorum(workers, math.ceil(len(workers) / 2))
 
 
 def _depends_on_zone(workers: Set[str], holders: Holders, following: Set[str]) -> bool:
