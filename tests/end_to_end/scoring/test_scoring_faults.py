@@ -135,6 +135,12 @@ def test_unfinished_publication_is_removed_and_frees_its_name(cluster, fit, endi
     check_output(cluster, cluster.client.predict(fit, output_dataset=ending), fit, TABLE)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The worker may have published.")
+def test_replicas_score_the_rows_of_a_worker_that_ends_before_its_rename(cluster, fit):
+    job_id = start_publication(cluster, fit, "unrenamed", cluster.kill, delay_timeout=1)
+    assert wait_for_result(cluster, job_id)["status"] == "complete"
+
+
 def wait_for_cleanup_of_live_workers(cluster, name):
     wait_until(lambda: not find_paths(cluster, f"w[12]/{name}"), 30)
 
