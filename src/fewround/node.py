@@ -102,6 +102,11 @@ def configure_allocator() -> None:
         ctypes.CDLL(None).mallopt(option, value)
 
 
+def limit_heap_allocations(byte_count: int) -> None:
+    """Map each allocation of at least `byte_count`, so that its pages are returned when freed."""
+    ctypes.CDLL(None).mallopt(-3, byte_count)  # M_MMAP_THRESHOLD
+
+
 def trim_heap() -> None:
     """Return the allocator's free pages to the kernel."""
     ctypes.CDLL(None).malloc_trim(0)

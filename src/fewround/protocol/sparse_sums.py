@@ -48,11 +48,14 @@ def drop_zero_blocks(sums: FloatArray) -> tuple[FloatArray, BlockPattern | None]
     """Return the other blocks and their pattern, or `sums` and None if that saves little."""
     if sums.nbytes < _MINIMUM_SPARSE_BYTES or sums.size > MAXIMUM_SUM_COUNT:
         return sums, None
-    padded = np.append(sums, np.zeros(-sums.size % BLOCK_LENGTH))
-    is_kept = (padded != 0).view(f"u{BLOCK_LENGTH}") != 0
+    whole_count, padding = sums.size // BLOCK_LENGTH, -sums.size % BLOCK_LENGTH
+    is_kept = np.append(sums != 0, np.zeros(padding, np.bool_)).view(f"u{BLOCK_LENGTH}") != 0
     if np.count_nonzero(is_kept) > _MAXIMUM_KEPT_SHARE * len(is_kept):
         return sums, None
-    values = padded.view(_BLOCK_TYPE)[is_kept].view(np.float64)
+    whole, rest = np.split(np.ascontiguousarray(sums), [BLOCK_LENGTH * whole_count])  # no copy
+    values = whole.view(_BLOCK_TYPE)[is_kept[:whole_count]].view(np.float64)
+    if padding and is_kept[-1]:
+        values = np.concatenate((values, rest, np.zeros(padding)))
     return values, BlockPattern(sums.size, np.packbits(is_kept).tobytes())
 
 

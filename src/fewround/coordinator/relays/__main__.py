@@ -41,7 +41,7 @@ from fewround.coordinator.relays.records import (
 )
 from fewround.coordinator.relays.shared_sums import MINIMUM_SHARED_BYTES, SumsWriter
 from fewround.coordinator.relays.subtotals import Subtotals
-from fewround.node import run_node
+from fewround.node import limit_heap_allocations, run_node
 from fewround.protocol.aggregate import NO_SUMS
 from fewround.protocol.codec import create_decoder, encode_value
 from fewround.protocol.messages import (
@@ -59,6 +59,7 @@ _HEARTBEAT_DELAY_SECONDS = 0.02  # of an idle worker's heartbeat, which answers 
 _UPLOAD_REPORT_SECONDS = 0.05  # a probe's reply waits behind an upload
 _BUFFER_BYTES = 2**22
 _SMALL_MESSAGE_BYTES = 2**12
+_MINIMUM_MAPPED_BYTES = 2**23  # in the heap, a wide subtotal would leave holes that replies touch
 _HEARTBEAT = memoryview(encode_value(Heartbeat()))
 _UPLOAD_HEARTBEAT = memoryview(encode_value(Heartbeat(is_uploading=True)))
 _SUMMABLE_TAG = encode_value(SummableContribution.__struct_config__.tag)
@@ -206,6 +207,7 @@ async def serve_workers(parent: socket.socket, files: list[str]) -> None:
 
     The memory of `shared_sums` and then the workers' sockets arrive on descriptor 3.
     """
+    limit_heap_allocations(_MINIMUM_MAPPED_BYTES)
     context = load_server_context(*files) if files else None
     loop, source = asyncio.get_running_loop(), socket.socket(fileno=3)
     relay = Relay(parent, SumsWriter(*socket.recv_fds(source, 1, 1)[1]))
