@@ -108,6 +108,23 @@ async def test_delayed_jobs_leave_room_for_a_job_on_another_dataset(
 
 
 @run_in_event_loop
+async def test_brief_delays_discard_a_program_only_a_few_times():
+    driver = Mock(core=Mock(jobs={"job": Mock(delay_reason="unreachable_blocks")}))
+    delayed, discard_program = job_memory.JobMemory(driver, "job", 0), Mock()
+
+    async def delay_exchange():
+        for _ in range(20):
+            delayed._delay_timer.cancel()
+            delayed._reduce_if_delayed(discard_program)
+
+    for _ in range(10):
+        await delayed.reserve_bytes(CAPACITY)
+        with request_bytes(CAPACITY):
+            await delayed.wait_for_exchange(delay_exchange(), discard_program)
+    assert discard_program.call_count == 3
+
+
+@run_in_event_loop
 async def test_stalled_transfer_loses_its_reservation(monkeypatch):
     monkeypatch.setattr(result_memory, "TRANSFER_TIMEOUT_SECONDS", 0.01)
     await result_memory.reserve_transfer(CAPACITY)

@@ -30,6 +30,8 @@ _MAXIMUM_CHARGED_SUM_BYTES = 2**29  # longer replies have few copies, and no rel
 _MAXIMUM_CHARGED_LABEL_COUNT = 400_000  # further ones are no levels of a fit
 _DELAYED_SHARE = 0.25  # of its peak, which a job holds between two steps
 _DELAY_POLL_SECONDS = 0.5
+# Each discard needs a delay this many times as long as the last, so that a job ends or times out.
+_DISCARD_BACKOFF = 4
 _IDLE_SECONDS = 30.0  # far longer than a commit usually takes
 # Each holds the interpreter lock for seconds, which slows small jobs and the threads of the store.
 _MAXIMUM_LARGE_STEP_COUNT = 2
@@ -47,6 +49,8 @@ class JobMemory:
         self.holds_replies = True  # see `ExchangeRequested`
         self._peak_bytes = self._reply_bytes = 0
         self._delay_timer: asyncio.TimerHandle
+        self._delayed_poll_count = 0  # of the present exchange
+        self._discard_count = 0
 
     @property
     def is_large(self) -> bool:
@@ -98,6 +102,7 @@ class JobMemory:
 
         If another job still waits, it gives up all: its program, and the sums of `exchange`.
         """
+        self._delayed_poll_count = 0
         self._schedule_delay_check(discard_program)
         try:
             return await exchange
@@ -128,7 +133,10 @@ class JobMemory:
         if not ((run := self._driver.core.jobs.get(self._job_id)) and run.delay_reason):
             return
         self.reservation.reduce_bytes(int(_DELAYED_SHARE * self._peak_bytes))
-        if self.reservation.is_awaited:
+        self._delayed_poll_count += 1
+        is_due = self._delayed_poll_count >= _DISCARD_BACKOFF**self._discard_count
+        if is_due and self.reservation.is_awaited:
+            self._discard_count += 1
             discard_program()
             self._driver.handle_event(SumsDiscarded(self._job_id))
             self._peak_bytes = 0
