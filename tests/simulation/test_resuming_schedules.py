@@ -24,13 +24,10 @@ def test_promises_hold_when_jobs_resume_and_a_zone_stays_away():
 )
 def test_reply_to_another_task_is_caught(monkeypatch, is_equal):
     monkeypatch.setattr(retained_tasks, "_is_equal", is_equal)
-
-    def find_violation(seed):
-        """A wrong reply with another row count violates another promise first."""
-        try:
-            run_resuming_schedule(seed)
-        except PromiseViolationError as error:
-            return str(error)
-        return ""
-
-    assert any("promise 2" in find_violation(seed) for seed in range(60))
+    with pytest.raises(PromiseViolationError, match="promise 2"):
+        for seed in range(60):
+            try:
+                run_resuming_schedule(seed)
+            except PromiseViolationError as error:  # the core itself rejects another row count
+                if "does not have the requested rows" not in str(error):
+                    raise
