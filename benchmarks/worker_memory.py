@@ -111,7 +111,8 @@ class Monitor:
         while not self.is_stopped.wait(0.02):
             for process in list(self._workers.processes):
                 with contextlib.suppress(OSError, psutil.Error):
-                    self._peak_bytes = max(self._peak_bytes, measure_private_bytes(process))
+                    byte_count = measure_private_bytes(process)  # a case may begin meanwhile
+                    self._peak_bytes = max(self._peak_bytes, byte_count)
                     if self._peak_bytes > self._cap_bytes:
                         process.kill()
                         self.is_stopped.set()
