@@ -62,12 +62,62 @@ Other work shared the machine, so runs of the same code differ by up to 50%.
 An earlier comparison with 0.6.0 included all other changes since that release, and shared its core with the run at full size. Commits took 1.11 to 1.16 times as long, a first fit 1.4 times,
 a new formula 1.19 times, one with `C(year)` 1.5 times, and nights 1.05 to 1.15 times. Both comparisons need a quiet machine.
 
-## What is not charged
+## Working memory
 
-- A batch of files has its own limit of 256 MiB. It is not reserved.
-- Each open segment has up to 96 MiB of samples and statistics, as the manual states.
-- The main process keeps a compressed bitmap for each deletion vector that a Delta log still has. Reading a superseded one on demand would free those, but a committed snapshot would
-  then become unreadable as soon as `VACUUM` deletes its vector.
+That account still omitted much, and [many fits beyond the cache](bugs/memory/many-fits-beyond-the-cache.md) got workers killed. A probe found these, in MiB: retained samples (up to 1,680), the free pages of the
+pool (340) and of the heap (190), two shared caches (128 each), the segments' statistics, and the batches and samples of paused tasks. A paused task also keeps arrays that the cache has evicted.
+
+The rule was to charge each allocation before it is made. That cannot cover free pages or evicted arrays, and each earlier round had found further allocations. The replay below had two workers, a cache of 620 MiB, 329 million rows,
+ten clients, a night and a paused worker. It is not deterministic.
+
+| Option | Peak beyond the cache, MiB | Verdict |
+|---|---|---|
+| No change | 811, 1,707 and 2,276 | |
+| A limit of 256 MiB for retained samples | 1,118 | A second limit, which leaves out paused tasks |
+| Retained samples as reservations | 834, in a run with few samples | They evict segments without a bound |
+| An estimate for each task, reserved at its start | Not built | Its worst case, a batch and two samples, is over 500 MiB, so two scans could hardly ever share a decode |
+| **Measure the process before each batch** | 867, with an allowance of 768 | Chosen |
+
+*Working memory* is the growth of the process's private memory, less the cached columns, segments and plans. A task measures it in `check_interrupt`, at most every 50 ms, which takes 0.2 ms.
+Builders, large items and tables are still reserved beforehand. What exceeds 640 MiB takes the cache's space, so the sum stays at the cache plus that allowance, whatever the number of jobs. Only the growth of the running task
+between two measurements comes on top. That was 330 MiB at most. In the one case that was traced, a task was joining two samples.
+
+Without a further rule, enough tasks would evict the whole cache. So there is a *shortage* once working memory exceeds the allowance, the reservations and half of the space that no segment needs. The core then does this, in order:
+
+1. It returns the free pages of the pool and the heap.
+2. It evicts the least recently used samples and masks of open jobs.
+3. It runs one started task to its end before any other of that priority. A task of a higher priority still starts, unless three priorities have already started.
+4. If at most two tasks have started, it evicts the segments' statistics. An earlier version did so at once, although every job then computes them again.
+
+A segment without a copy on disk is closed if nothing else can give way. The main process of a worker with several cores is not measured.
+
+### Peaks
+
+`benchmarks/worker_memory.py --disk-cache-bytes 2000000000` ran once for each column, on a busy machine. That quota leaves some replicas without a segment. The late claims come in two nights now.
+The figures are GiB of private memory in the larger worker, with a cap of 3.5. Only row counts were checked. A figure may include the peak of the preceding case.
+
+| Case | An allowance of 768 MiB | 640 MiB (chosen) |
+|---|---|---|
+| The commit, a frequency model and a retention model | 1.52 | 1.46 |
+| Three models with `C(month)` | 2.71 | 2.60 |
+| A negative binomial model, and a rate with weights | 2.85 | 2.77 |
+| Late claims in 9 of 36 months, and two refits | 2.98 | 2.91 |
+| Twenty clients, a night with late claims in 3 months, and a peer's pause of two minutes | 3.32 | 2.93; a probe within the worker saw 2.96 |
+| One worker with all 800 million rows: frequency, retention and `C(month)` | Not run | 2.93 |
+
+In the first run, a fault of the benchmark stopped some clients and omitted the last case. Rare flags and wide files ran only at the sizes of the testers' scripts, since
+500 flags would take over an hour at this size. Several cores and a real cgroup were not run.
+
+### Cost
+
+`dense_workers.py --rows 2e7 --perils 5` alternated three times between commit e316af87 and the same with this change. The figures are the worker's core-seconds: the median, and the worst.
+
+| Case | Without | With |
+|---|---|---|
+| A first commit, without and with a registered model | 3.15 (3.58) and 3.55 (3.82) | 3.45 (3.70) and 3.31 (3.93) |
+| The first fit | 0.21 (0.23) | 0.21 (0.21) |
+| A new formula | 0.15 (0.17) | 0.14 (0.17) |
+| Two nights | 0.37 (0.38) and 0.39 (0.42) | 0.37 (0.42) and 0.41 (0.45) |
 
 ## The main job on an idle machine
 
