@@ -60,6 +60,6 @@ The commit would have to list and hash those objects, and save their sources in 
 
 ## Cost
 
-A diluted delivery no longer takes a refit. It takes two exchanges over its replaced files, three with `mean_bounds`, and the run one pass over all rows for the [own rate changes](delivery-rates.md).
+A diluted delivery no longer takes a refit. By the code, it takes two exchanges over its replaced files, three with `mean_bounds`, and the run one pass over all rows for the [own rate changes](delivery-rates.md).
 Each superseded delivery's record has 8 more bytes for each added block, and 16 for each removed one. While a member is absent and no other worker has a replaced file, the model waits, and
-is refused at the delay timeout, even if every row of its snapshot is reachable. Nothing changes for a night with one delivery.
+is refused at the delay timeout, even if every row of its snapshot is reachable. Nothing changes for a night with one delivery. None of this was timed at full size.

@@ -66,4 +66,10 @@ A faulty night has no claims, or four times as many, and is undone one to three 
 | Each fault is replaced by a correction | 23 | 174 | 12 (6.9%) | 21 (12.1%) |
 
 Both releases held all 85 runs with faulty rows. The last row is the price of the new rule: one acceptance for a correction that no revert precedes.
-The limits themselves did not change here, so `benchmarks/delivery_limits.py`, which has no verdicts, was not run again.
+The counts of 0.7.0 were the same after the fixes for [diluted deliveries](diluted-deliveries.md).
+
+Two further series have a producer that rewrites its month to date, with 30% of late claims on the last day. Half of their nights have no run.
+Neither release had a false hold in 147 runs with retained files, nor in 147 with deleted ones.
+
+`benchmarks/delivery_limits.py --days 120 --fault-interval 1000` has the limits alone, at 40 billion rows. It had no false alarm in 120 nights. The largest values were
+0.7% for the mean rate, 1.8% for the root mean square and 1.21 for the delivery ratio. The whole year and its detections were not run again.
