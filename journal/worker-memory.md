@@ -119,6 +119,9 @@ In the first run, a fault of the benchmark stopped some clients and omitted the 
 | A new formula | 0.15 (0.17) | 0.14 (0.17) |
 | Two nights | 0.37 (0.38) and 0.39 (0.42) | 0.37 (0.42) and 0.41 (0.45) |
 
+[On real machines](worker-memory-on-machines.md), the first fits of 50 models took 121 s instead of 90, in one run each. One worker with 400 million rows and a cache of 1.93 GB did not repeat that:
+29.0 core-seconds instead of 27.9, with 384 MiB of working memory and no shortage. It had no replicas and no hedges, so the cause on those machines is still unknown.
+
 ## The main job on an idle machine
 
 `dense_workers.py --rows 5e7 --perils 2 --cases new-formula night --repeats 1` alternated between 0.6.0 and commit d45e61fe, which has the other fixes of this release too.

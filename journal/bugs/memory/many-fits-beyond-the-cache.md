@@ -9,4 +9,4 @@
   0.6.0 has the same fault, and grew to 1.3 GiB beyond its cache in that replay. Why it survived on the 100 machines is not known. The one unexplained kill of K43 may have had this cause too, which is not proven.
 - **Fix:** A core [charges its measured working memory](../../worker-memory.md#working-memory) to its account. In a shortage, it evicts retained samples, and lets started tasks end before others start.
 - **Cost:** Under such a load, segments give way and are read from the disk, evicted samples are drawn again, and a short job can wait for a long task of its priority. A single job's time did not change measurably.
-- **Test:** `tests/memory/test_working_memory.py`, and the case of many clients in `benchmarks/worker_memory.py`.
+- **Test:** `tests/memory/test_working_memory.py`, and the case of many clients in `benchmarks/worker_memory.py`. [On 12 real machines](../../worker-memory-on-machines.md), five workers were killed before the fix, and none after it.
