@@ -196,7 +196,14 @@ Expected failures that now pass:
 
 ## Kills and clean stops
 
-No second developer has checked these three changes.
+**Checked by a developer (a model) who did not write them.**
+
+- The first was weaker: it no longer required a job with progress to go on. The former test is back with its body unchanged and without its mark, and passes since a completed task clears the count.
+  The replacement stays, as the test of a job without progress.
+- The second is stricter, since it uses a real process. It fails if `run_node` does not flush its writers.
+- The third is stricter, since it no longer saves the progress for the leader. It fails if a task's progress resets no count. Its check for an `error` is now one for any final status, because a refusal has no `error`.
+
+The changes were these:
 
 - `test_kills_do_not_fail_a_job_that_progresses_within_one_exchange` was an expected failure that assumed another fix, in which a finished task clears the count. `test_kills_do_not_fail_a_job_within_one_exchange`
   replaces it. It passes the worker's replies to the leader's core, and requires a retryable refusal, even without any progress between the kills.
@@ -245,3 +252,15 @@ These changed without an entry, and are no weaker:
 ## A partial retry
 
 - `test_first_commit_refuses_a_file_that_repeats_half_of_another` is no longer an expected failure. It also requires the refusal's files, and that its remedy works.
+
+## The leader at its limits
+
+No second developer has checked these.
+
+- `coordinator/jobs/test_job_isolation.py`: two tests require a retryable refusal with the same message instead of a failure, and are renamed. Their crashes and counts are the same.
+- `memory/test_memory_account.py`: the expected failure with two delayed jobs assumed a grant after their exchanges had ended. Its successor keeps them open, with the same sizes, and requires the grant, the discard and a total
+  within the capacity. It adds 64 small jobs, and a waiter that is delayed itself. The test of the quarter also requires that nothing is discarded.
+- `memory/test_leader_queue.py`: the case of a run's job only lost its mark. `test_leader_memory.py` passes a new argument.
+- `simulation/test_resuming_schedules.py`, `test_reply_to_another_task_is_caught`: the limit on lower priorities changes the schedules. In an earlier one, the injected fault now gives replies with a wrong row count, which the core rejects itself.
+  The test skips a schedule with exactly that failure. Any other first violation must still be one of promise 2, within the same 60 seeds.
+- `scoring/test_scoring_faults.py`, the restored job (*fault*): its set-up failed once on a loaded machine, because `w1` had no part of the first output, probably after a hedge. It now repeats that scoring until `w1` has one. The faults are unchanged.

@@ -5,5 +5,6 @@
 - **Cause:** A job kept its decoded submission from its acceptance.
 - **Fix:** A job that is not admitted at once discards a submission of 256 KiB or more, and reads it from the store once it has its memory.
   Charging the submissions to the account would not have helped, since one job always proceeds.
-- **Cost:** One read of the store for such a job. **Still open:** a run's jobs, jobs that start before their commit, and scoring jobs keep their submissions. A new leader decodes all of them once.
-- **Test:** `tests/memory/test_leader_queue.py`, with an expected failure for a run's job.
+- **Cost:** One read of the store for such a job. A new leader reads it twice, to measure it and to run it.
+  A job that starts before its commit keeps its submission, but a run starts only one large one so.
+- **Test:** `tests/memory/test_leader_queue.py`, also for a run's job and a scoring job, which the first fix had omitted.

@@ -171,6 +171,16 @@ async def test_repeated_requests_leave_the_reserve_of_a_full_store(tmp_path):
 
 
 @run_in_event_loop
+async def test_full_store_returns_an_unfinished_job_for_any_number_of_repeats(tmp_path):
+    async with run_leader(store := SqliteStore(tmp_path)) as (leader, _):
+        job_id = (await leader.jobs.submit_job(REFIT)).job_id
+        with patch_full_store(store):
+            for index in range(100):
+                submission = replace(REFIT, request_id=f"{index:032}")
+                assert (await leader.jobs.submit_job(submission)).job_id == job_id
+
+
+@run_in_event_loop
 async def test_retransmitted_commit_reports_its_changes(tmp_path):
     async with run_leader(SqliteStore(tmp_path)) as (leader, _):
         set_files(leader, worker="ab")

@@ -187,8 +187,9 @@ def test_restored_job_leaves_one_output_if_a_worker_missed_its_end(tmp_path, end
     write_blocks(table := TABLE[:6000], tmp_path / "data", replicas=2)
     with run_cluster(tmp_path / "data", tmp_path / "state", replica_count=2) as cluster:
         fit = cluster.client.fit("claims", FORMULA, exposure="exposure")
-        cluster.client.predict(fit, output_dataset="prices")
         root = get_output_root(cluster) / "w1"
+        while not (root / "prices").exists():  # on a loaded machine, replicas may score its rows
+            cluster.client.predict(fit, output_dataset="prices", overwrite=True)
         shutil.copytree(root / "prices", tmp_path / "old")
         cluster.pause("w1")
         job_id = submit_scoring(cluster, fit, "prices", overwrite=True)
