@@ -13,12 +13,13 @@ That table has a run of about 3,400 policies twice.
 |---|---|
 | Any row | Refuses every table with chance repeats, as only a dataset that requires deliveries [may](stated-commits.md#equal-rows-in-a-first-commit). Not built |
 | Over 50 times as many rows as those two repeat | Refuses 32 pairs of freMTPL2freq's 200 files, and 184 of 800 |
-| Over 50 rows more than twice the other repeats of the whole dataset | Chosen. It refuses no file of that table, with or without `Exposure`, and none of the 12 simulated kinds of correct data |
+| Over 50 rows more than twice the other repeats of the whole dataset | Refuses no file of that table, with or without `Exposure`, and none of the 12 simulated kinds of correct data. But a tester summed 2 or 4 random shards of it by rating cell, and they were refused: an aggregated file repeats no row of its own |
+| That many, and a quarter of the smaller file's rows | Chosen. Those shards share about 1% of their rows, and pass. Deduplicated files that overlap by a quarter are still asked for their identity |
 
 The shared rows are those that occur exactly twice. Rows of three or more policy-months count as other repeats, so they need no option. For two independent files, the largest probability of a
 refusal is 2 × 10⁻¹², at 60 expected repeats. Exactly two periods of unchanged policies are a retry in every respect, so the commit asks for their identity.
 
-These remain, with the [two histories](stated-commits.md#equal-rows-in-a-first-commit) of records that are equal by chance: repeats within one file, an overlap of up to 50 sampled rows or among many other repeats, and a retry that ran twice.
+These remain, with the [two histories](stated-commits.md#equal-rows-in-a-first-commit) of records that are equal by chance: repeats within one file, an overlap of under a quarter of a file, of up to 50 sampled rows or among many other repeats, and a retry that ran twice.
 The test is `test_first_commit_refuses_rows_that_a_retried_task_wrote_twice_in_one_file`.
 
 ## A new load time, without a key

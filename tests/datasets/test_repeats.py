@@ -68,13 +68,19 @@ def test_first_commit_refuses_a_double_export():
 
 
 @pytest.mark.parametrize("duplicate_count", [0, 20])
-@pytest.mark.parametrize("shared_count", [100, 1000, 1900])
+@pytest.mark.parametrize("shared_count", [500, 1000, 1900])
 @pytest.mark.parametrize("file_count", [2, 30])
 def test_first_commit_refuses_a_partial_retry(file_count, shared_count, duplicate_count):
     files = draw_distinct(np.random.default_rng(0), file_count, 2000)
     files[0] = np.r_[files[0], files[0][:duplicate_count]]
     files[1][-shared_count:] = files[0][2000 - shared_count : 2000]
     assert compare_files({}, name_files("a", files), None) == {"a/0": {"a/1"}, "a/1": {"a/0"}}
+
+
+@pytest.mark.parametrize("file_count", [2, 4])
+def test_first_commit_accepts_aggregated_files_that_share_some_rows(file_count):
+    values = np.random.default_rng(0).integers(30_000, size=(file_count, 3000))
+    assert compare_files({}, name_files("a", map(np.unique, values)), None) == {}
 
 
 @pytest.mark.parametrize("value_count", [10**3, 10**4, 10**5, 10**6])

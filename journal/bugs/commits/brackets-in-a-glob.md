@@ -3,6 +3,7 @@
 - **Found by:** an independent tester (a model): `bracket_in_partition_doubles_restatement`.
 - **Showed:** `remove_files("band=[17, 25]/*", missing_ok=True)` removed nothing, so the restated band had 4,000 rows instead of 2,000.
 - **Cause:** Brackets were only a character class, which the manual did not mention.
-- **Fix:** `datasets/globs.py` also matches them as themselves. The class stays, because programs and tests use `part-[123]`.
-- **Cost:** That glob still matches a label of one of those characters too, such as `band=7/`, as it did before. `[[]` is only a bracket.
+- **Fix:** In `datasets/globs.py`, brackets have one reading. They are a class only around letters, digits, `_`, `-` and `!`, and not directly after `=`. The class stays, because programs and tests use `part-[123]`.
+- **Tried:** Matching both readings. Another independent tester (a model) showed that `vehicle_age=[1, 10]/*` then removed `vehicle_age=0` too (`bracket_glob_removes_other_partition`).
+- **Cost:** `month=[12]/*` no longer matches `month=1`, so it needs one glob for each month. A label such as `a[1]` still needs the escape `[[]`.
 - **Test:** `tests/datasets/test_globs.py`.

@@ -12,6 +12,8 @@ from fewround.protocol.block_table import PackedBlocks
 from fewround.store.records import HeldBlock
 
 _WILDCARD = re.compile(r"[*?]|\[.*", re.DOTALL)
+# An escaped wildcard or a character class, and otherwise a literal bracket.
+_BRACKET = re.compile(r"(\[[\[*?]\]|(?<!=)\[[\w!-]+\])|\[")
 _CURRENT_DIRECTORY = re.compile(r"\A([^/:]+:)?(?:\./)+")
 _MAXIMUM_SEARCH_COUNT = 512  # a search for more literals would be slower than one for their prefix
 _CACHED_PATTERN_COUNT = 16
@@ -85,11 +87,12 @@ def list_path_matches(blocks: PackedBlocks[HeldBlock], globs: Sequence[str]) -> 
 
 @lru_cache(maxsize=_CACHED_PATTERN_COUNT)
 def _compile_globs(globs: tuple[str, ...]) -> Callable[[str], object]:
-    """Return a function whose result is true for a name that matches any of `globs`.
-
-    Brackets match as a character class, and also as themselves, as in `band=[17, 25]/*`.
-    """
-    names, patterns = frozenset(globs), set(filter(_WILDCARD.search, globs))
-    patterns |= {pattern.replace("[", "[[]") for pattern in patterns}
-    match_pattern = re.compile("|".join(map(translate, patterns)) or "(?!)").match
+    """Return a function whose result is true for a name that matches any of `globs`."""
+    names, patterns = frozenset(globs), map(_translate_glob, filter(_WILDCARD.search, globs))
+    match_pattern = re.compile("|".join(patterns) or "(?!)").match
     return lambda name: name in names or match_pattern(name)
+
+
+def _translate_glob(glob: str) -> str:
+    """Return a regular expression, in which the brackets of `band=[17, 25]/*` are literal."""
+    return translate(_BRACKET.sub(lambda match: match[1] or "[[]", glob))

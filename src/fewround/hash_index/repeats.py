@@ -28,6 +28,8 @@ _COLLISION_PROBABILITY = 1e-6  # that hash collisions alone refuse a commit
 # Independent files share at most as many rows as they repeat themselves, on average. They share
 # this many more than twice that number with a probability below 1e-11.
 _SHARED_ROW_MARGIN = 50
+# Of the smaller file's sampled rows. Aggregated files share some rows, and repeat none themselves.
+_MINIMUM_OVERLAP_SHARE = 1 / 4
 Partners = defaultdict[str, set[str]]  # by new block, the blocks that have some of its rows
 
 
@@ -86,7 +88,7 @@ def find_repeats(
         twins = _select_twins(repeated)
         pairs += _find_doubled_files(new, twins)
         copies = {block for block, _ in pairs}  # their originals repeat nothing
-        pairs += filter(copies.isdisjoint, _find_overlapping_files(repeated, twins))
+        pairs += filter(copies.isdisjoint, _find_overlapping_files(new, repeated, twins))
     blocks = np.unique(np.array(pairs, np.int64))
     block_ids = dict(zip(blocks.tolist(), comparison.get_ids(blocks), strict=True))
     for block, other in pairs:
@@ -152,13 +154,17 @@ def _find_doubled_files(new: HashIndex, twins: Entries) -> BlockPairs:
         yield from (pair for pair in _pair_entries(twins, new.block_count) if is_doubled[pair[0]])
 
 
-def _find_overlapping_files(repeated: Entries, twins: Entries) -> BlockPairs:
-    """Find two blocks that share more `twins` than the dataset's other repeats explain.
+def _find_overlapping_files(new: HashIndex, repeated: Entries, twins: Entries) -> BlockPairs:
+    """Find two blocks that largely share `twins`, beyond what the other repeats explain.
 
     The others are the hashes that repeat within a block, or that over two blocks have.
     """
     pairs = np.sort(twins.blocks[twins.counts == 1].astype(np.int64).reshape(-1, 2))
     other_count = len(np.unique(repeated.hashes)) - len(pairs)
     codes, shared_counts = np.unique(pairs[:, 0] << 32 | pairs[:, 1], return_counts=True)
-    for code in codes[shared_counts > 2 * other_count + _SHARED_ROW_MARGIN].tolist():
+    sizes = new.get_column("size")
+    smaller_sizes = np.minimum(sizes[codes >> 32], sizes[codes % 2**32])
+    is_overlap = shared_counts > 2 * other_count + _SHARED_ROW_MARGIN
+    is_overlap &= shared_counts >= _MINIMUM_OVERLAP_SHARE * smaller_sizes
+    for code in codes[is_overlap].tolist():
         yield from permutations(divmod(code, 2**32), 2)
