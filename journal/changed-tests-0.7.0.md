@@ -117,7 +117,7 @@ Expected failures that now pass:
 - `store/test_old_etcd_disk.py` (*fault*, new in this release) waited for the third member to serve, which it often never does. The manual's recovery had the same mistake. Both now use `force-new-cluster`, and the test covers both states of that member.
   The refusal to lead is tested with two separate members. Nobody else has checked this change.
 - `test_a_limited_administrator_learns_no_name` expected a used name to be accepted. It now requires one answer for a used and an unused name. In `test_no_field_of_a_model_or_a_run_reaches_another_dataset`,
-  the new model's name has the dataset's prefix, and so has the name that must give the conflict. Nobody else has checked these changes.
+  the new model's name has the dataset's prefix, and so has the name that must give the conflict.
 - `run_leader` of `support/leaders.py` waits for the first quorum's write. That write could take the lock that `test_cancelled_job_names_exactly_the_commit_that_it_made` watches, which failed once.
 - `support/leaders.py` and `benchmarks/emulated_workers.py` register with a revision, because a worker without one confirms no store.
 - `coordinator/models/test_decisions.py`: the test of the default bound is deleted with that bound. The test of expiry also requires the later held results, and allows for them in its count.
@@ -238,7 +238,7 @@ These changed without an entry, and are no weaker:
 
 ## Products
 
-- `test_wide_fit_with_a_graph_is_a_component_and_a_frequency` and `test_report_and_tables` used a frequency model as the second fit of a product, which is [now refused](bugs/prices/total-passed-the-check-of-a-product.md). Their second fits now have a stated unit. Nobody else has checked these changes.
+- `test_wide_fit_with_a_graph_is_a_component_and_a_frequency` and `test_report_and_tables` used a frequency model as the second fit of a product, which is [now refused](bugs/prices/total-passed-the-check-of-a-product.md). Their second fits now have a stated unit.
 
 ## A race in a new test
 
@@ -264,3 +264,11 @@ No second developer has checked these.
 - `simulation/test_resuming_schedules.py`, `test_reply_to_another_task_is_caught`: the limit on lower priorities changes the schedules. In an earlier one, the injected fault now gives replies with a wrong row count, which the core rejects itself.
   The test skips a schedule with exactly that failure. Any other first violation must still be one of promise 2, within the same 60 seeds.
 - `scoring/test_scoring_faults.py`, the restored job (*fault*): its set-up failed once on a loaded machine, because `w1` had no part of the first output, probably after a hedge. It now repeats that scoring until `w1` has one. The faults are unchanged.
+
+## Imports and the quota of runs
+
+- `test_keep_count_never_omits_the_latest_published_night` expects all nights of a run's directory, since [a backfill may be the last by its time](bugs/nights/import-without-published-result.md).
+- `test_waiting_run_leaves_half_of_the_quota_to_other_jobs` became a test of a backfill, since [the latest snapshot has a larger share](bugs/nights/delayed-runs-fill-the-quota.md).
+- `test_registered_model_waits_for_no_idle_work_and_is_never_evicted` delays its registration, so that [its race](bugs/refits/sums-before-registration.md) always shows.
+
+An independent tester (a model) found that the first two follow their rules, and that the two product tests and the restored scoring job's test above are sound.

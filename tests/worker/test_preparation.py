@@ -1,6 +1,7 @@
 """The stored results that an idle worker computes after a job."""
 
 import asyncio
+import time
 from unittest.mock import AsyncMock
 
 import numpy as np
@@ -159,6 +160,10 @@ async def test_registered_model_waits_for_no_idle_work_and_is_never_evicted(tmp_
     queue.submit_work("starved work", asyncio.Event().wait)
     run_task = runner.run_task
     monkeypatch.setattr(runner, "run_task", lambda task: ranks.append(task.rank) or run_task(task))
+    register = preparation.register_directories
+    monkeypatch.setattr(
+        preparation, "register_directories", lambda *x: time.sleep(2) or register(*x)
+    )
     service = create_preparation(data, queue, root)
     request = StoredBindingRequest(create_levels_request("y ~ x"))
     requests, store = (Raw(encode_value(request)),), open_results(root, request)

@@ -216,7 +216,8 @@ class Preparation:
         self, message: PreparationRequest, own: list[RowRange], has_own_results: bool
     ) -> None:
         """Compute all that a model's next refit may need. The job may have run on other workers."""
-        dataset, used = message.dataset, self._list_used_requests(message)
+        async with self._registration_lock:  # sums that preceded their registration may be evicted
+            dataset, used = message.dataset, self._list_used_requests(message)
         for prepare, requests in (
             (self._prepare_own_rows, [*message.requests, *([] if has_own_results else used)]),
             (self._prepare_replicas, [*used, *message.requests]),
