@@ -13,3 +13,8 @@
   A refit keeps the columns, so it can be refused if such an outlier later has a claim. A new fit chooses again.
 - **Cost:** The outlier's predictor falls by about 1 in each round: 11 rounds for 99,999, and 25 for 10⁸. For an age of 9,999, which fitted before, 700,000 rows take 5 or 6 rounds instead of 3 or 4.
 - **Test:** `test_curve_of_many_rows_with_a_claim_free_outlier_fits` and `test_distant_outlier_at_a_boundary_of_the_response_fits`.
+
+An independent tester (a model) found that the new columns got 9 of 12 Tweedie fits with an age of 9,999 refused, where 0.6.0 refused 4. Beside the outlier, the estimate and the strength converged linearly, and the eighth such round counted as a stall.
+A round that lowers the predicted decrease by a tenth no longer ends a fit, and 16 of 16 seeds fit (`test_tweedie_curve_with_a_claim_free_outlier_fits`). A new fit that is still refused is repeated once with the plain columns.
+
+Of the tester's first 100 random cases, 5 are refused: three with `ti` beyond 10⁷ ranges, as in 0.6.0, and two with outliers on both sides. Release 0.6.0 fits those two, and they were refused before this change too. Their cause is not known.

@@ -8,3 +8,5 @@
   With 0.4 instead of 0.1, the rounds were the same.
 - **Cost:** None that was measured.
 - **Test:** `test_strength_of_a_straight_curve_falls_without_its_limit`.
+
+An independent tester (a model) found two fits with distant outliers that this change got refused, since even 0.1 degrees of freedom move such a row far. It now applies only to a term with several curves whose roughness spans under 10¹².

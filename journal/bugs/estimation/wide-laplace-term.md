@@ -11,3 +11,6 @@
 - **Cost:** The 120 take 8.4 rounds instead of 6.6, and 1.5 `laplace` exchanges. Each sends every worker a matrix of the border's size, and two sparse factors add one solution.
   With `s(value)` in the benchmark `glum`, a cluster uses 18 CPU seconds instead of 12, and 42 MB instead of 21, in the same six rounds. Models without an estimated smooth term are unchanged.
 - **Test:** `test_smooth_term_of_few_events_has_one_result` and `test_smooth_term_beside_levels_with_few_rows_has_one_result`.
+
+An independent tester (a model) found that the request exceeded a message with 198,000 levels and 59 dense parameters. A large matrix now has 28 bits of mantissa, which compress to five eighths, and that model fits.
+The test is `test_large_laplace_request_is_rounded_so_that_it_compresses`.

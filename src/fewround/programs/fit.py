@@ -101,7 +101,15 @@ def fit_model(
 
     bound = yield from bind_design(specification, frozen, run=run_binding_exchange)
     _check_mean_bounds(bound.design)
-    fit = yield from fit_design(bound, options, start, settings)
+    try:
+        fit = yield from fit_design(bound, options, start, settings)
+    except RefusalError as error:
+        is_marked = any(item.has_saturated_outliers for item in bound.design.splines.values())
+        if frozen or not is_marked or error.reason.code != "ill_conditioned":
+            raise
+        # An outlier keeps some information if the other rows' curve rises toward it.
+        bound = yield from bind_design(specification, marks_outliers=False)
+        fit = yield from fit_design(bound, options, start, settings)
     fit.binding_requests.extend(requests)
     return fit
 

@@ -10,6 +10,7 @@ import pytest
 import fewround
 from fewround import RefusalError
 from fewround.model.design.saved import load_model
+from fewround.programs import fit as fit_program
 from fewround.programs.binding import bases
 from fewround.programs.inference.recomputation import recompute_fit
 from fewround.results.curves import evaluate_variable
@@ -403,3 +404,29 @@ def test_strength_of_a_straight_curve_falls_without_its_limit(seed):
     """Reversals have limited the change of the log strength of `s(a)`, which must fall by 8."""
     fit = fewround.fit(create_small_gamma_rows(seed), "y ~ s(a) + s(b) + s(c)", family="gamma")
     assert fit.result.manifest.diagnostics.round_count <= 24
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_tweedie_curve_with_a_claim_free_outlier_fits(seed):
+    """Its last rounds predict tiny decreases, which are no stall."""
+    generator = np.random.default_rng(seed)
+    ages = generator.integers(18, 86, 5000)
+    counts = generator.poisson(0.1 * np.exp(0.005 * (ages - 50)))
+    rows = pd.DataFrame({"age": ages, "cost": counts * generator.gamma(2, 500, len(ages))})
+    rows.loc[0] = 9999, 0
+    fit = fewround.fit(rows, "cost ~ s(age)", family="tweedie", power=1.5)
+    assert all(x.has_saturated_outliers for x in load_model(fit.result)[0].splines.values())
+    assert verify_on_frame(fit, rows) == []
+
+
+def test_refused_columns_for_a_saturated_outlier_are_replaced_by_the_plain_ones(monkeypatch):
+    fit_terms = fit_program._fit_terms
+
+    def refuse_marked_design(bound, *arguments):
+        if any(item.has_saturated_outliers for item in bound.design.splines.values()):
+            raise RefusalError("not_converged", "The fit has no certificate.")
+        return fit_terms(bound, *arguments)
+
+    monkeypatch.setattr(fit_program, "_fit_terms", refuse_marked_design)
+    rows = create_outlier_rows(300, 0)
+    assert verify_on_frame(fewround.fit(rows, "claims ~ s(value)"), rows) == []

@@ -180,3 +180,14 @@ def test_very_unequal_exposures_have_exact_errors(deviation, seed):
 def test_directions_beyond_their_memory_limit_are_dropped(monkeypatch):
     monkeypatch.setattr(recycled_directions, "_MAXIMUM_ENTRY_COUNT", 300 * 40)
     check_fit(*fit_unequal_exposures(2.5))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_many_rows_with_a_million_times_the_exposure_have_exact_errors(seed):
+    rows, generator = create_sparse_rows(600, (300, 300), (0, 0)), np.random.default_rng(seed)
+    rows["exposure"] = np.where(generator.random(len(rows)) < 0.2, 1e6, 1.0)
+    effects = generator.normal(0, 0.4, (2, 300))
+    rates = np.exp(effects[0, rows.postcode] + effects[1, rows.vehicle])
+    rows["claims"] = generator.poisson(rows.exposure * rates)
+    formula = f"claims ~ {TERMS}".replace("auto", "0.1")
+    check_against_pooled_fit(fewround.fit(rows, formula, exposure="exposure"), rows)

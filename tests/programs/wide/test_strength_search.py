@@ -7,7 +7,7 @@ import pandas as pd
 import pytest
 
 import fewround
-from fewround.programs.wide import rounds
+from fewround.programs.wide import laplace_term, rounds
 from tests.support.combinations import refit_on_sources, verify_on_frame
 from tests.support.nested_models import (
     DENSE_TERMS,
@@ -204,3 +204,17 @@ def test_smooth_term_with_two_maxima_has_one_result():
 def test_wide_factor_takes_two_rounds():
     model = create_nested_model(draw_nested_rows(3), "claims", "age")
     assert fewround.fit(model.rows, model.wide_formula).result.manifest.diagnostics.round_count <= 2
+
+
+def test_large_laplace_request_is_rounded_so_that_it_compresses(monkeypatch):
+    requests, run_exchange = [], laplace_term.run_exchange
+
+    def run_recorded_exchange(name, request):
+        requests.append(request)
+        return run_exchange(name, request)
+
+    monkeypatch.setattr(laplace_term, "run_exchange", run_recorded_exchange)
+    monkeypatch.setattr(laplace_term, "_MAXIMUM_ENTRY_COUNT", 100)
+    test_smooth_term_beside_levels_with_few_rows_has_one_result("claims", True)
+    for matrix in (requests[0].covariances, requests[0].cross_roots):
+        assert not (matrix.view(np.int64) % 2**24).any()

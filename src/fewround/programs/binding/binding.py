@@ -112,6 +112,7 @@ def bind_design(
     follows_data: bool = False,
     pending_periods: Sequence[MergedLevel] = (),
     run: ExchangeRunner = run_exchange,
+    marks_outliers: bool = True,
 ) -> Steps[BoundDesign]:
     """Validate the selected rows and fix the state of every term, or take it from `frozen`.
 
@@ -121,10 +122,11 @@ def bind_design(
     table's default, "moments" for an orthogonal polynomial, and "ranges" for products and powers of
     numbers, and for an offset beside an exposure. "knots" finds the quantiles of splines that
     `frozen` lacks. `run` runs the exchanges that a frozen design still needs.
+    Without `marks_outliers`, no new spline has `has_saturated_outliers`.
     """
     model = parse_model(specification)
     operands = yield from bind_operands(
-        specification, model, frozen, follows_data, pending_periods, run
+        specification, model, frozen, follows_data, pending_periods, run, (), marks_outliers
     )
     if frozen:
         yield from check_saved_zones(operands.design)
@@ -169,6 +171,7 @@ def bind_operands(
     pending_periods: Sequence[MergedLevel] = (),
     run: ExchangeRunner = run_exchange,
     fixed_factors: Sequence[Factor] = (),
+    marks_outliers: bool = True,
 ) -> Steps[BoundOperands]:
     """Run the part of `bind_design` that does not depend on how terms combine the operands.
 
@@ -226,6 +229,7 @@ def bind_operands(
     for component in (x for term in model.terms for x in term.components if x.smooth):
         if frozen is None:
             design = yield from center_surface(component, design)
+        if frozen is None and marks_outliers:
             design = yield from mark_saturated_outliers(component, design)
         bases[component.name] = create_smooth_basis(component, design, statistics)
         statistics.numbers.update(bases[component.name].summaries)

@@ -36,6 +36,7 @@ _SLOW_DECREASE_RATIO = 0.1
 _STATIONARY_DECREASE = 1e-3
 _ROUNDING_DECREASE = 1e-22
 _STALLED_ROUND_LIMIT = 8  # consecutive ones
+_CONVERGING_RATIO = 0.9  # of the last decrease; a round below it does not end a stalled fit
 # From these on, rounding can be what prevents a stop: as a share of H, and of the remaining score.
 _MATERIAL_HESSIAN_ERROR, _MATERIAL_SCORE_SHARE = 2e-3, 0.25
 
@@ -73,6 +74,7 @@ class BaseIteration(Generic[LossType, StepType]):
     rounds: list[RoundOutcome] = field(default_factory=list)
     is_searched: bool = False  # whether a line search proved that `estimate` is no overshoot
     stalled_count: int = 0
+    last_decrease: float = math.inf  # that a step of a `SumsSource` has predicted
     needs_precision: bool = False  # whether the next sums must be precise ones
 
 
@@ -129,7 +131,11 @@ class SumsSource(StepSource[IterationType, NewtonStep]):
 
     def record_progress(self, iteration: IterationType, step: NewtonStep) -> None:
         iteration.stalled_count = iteration.stalled_count + 1 if _is_stalled(step) else 0
-        if step.has_smooth_strength_change:  # that change alone can exceed the stop rule's bounds
+        # Beside an outlier, the estimate and a strength can converge only linearly.
+        is_converging = 0 < step.decrease < _CONVERGING_RATIO * iteration.last_decrease
+        iteration.last_decrease = step.decrease
+        # The change of a smooth term's strength alone can exceed the stop rule's bounds.
+        if is_converging or step.has_smooth_strength_change:
             iteration.stalled_count = min(iteration.stalled_count, _STALLED_ROUND_LIMIT - 1)
         iteration.needs_precision |= _is_limited_by_rounding(step, iteration.stalled_count)
 

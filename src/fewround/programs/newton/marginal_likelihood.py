@@ -26,6 +26,7 @@ _REFINEMENT_COUNT = 2
 _MAXIMUM_LOG_DECREASE = 32.0
 # A smooth term may gain these degrees of freedom for each unit of the limit on its change.
 _NEGLIGIBLE_DEGREES_OF_FREEDOM = 0.1
+_OUTLIER_WEIGHT_RATIO = 1e12  # of a term's weights; even such a small gain moves an outlier far
 
 
 def _find_negligible_logs(
@@ -38,7 +39,13 @@ def _find_negligible_logs(
     logs = np.full(len(groups), np.inf)
     for index, (group, radius) in enumerate(zip(groups, radii, strict=True)):
         limit = _NEGLIGIBLE_DEGREES_OF_FREEDOM * min(radius, 1.0)
-        if group.is_smooth and 0 < (total := step.degrees_of_freedom[group.indices].sum()) < limit:
+        # The weight of a single curve cannot show that its number has no outlier.
+        is_regular = 1 < group.weights.max() / group.weights.min() < _OUTLIER_WEIGHT_RATIO
+        if (
+            group.is_smooth
+            and is_regular
+            and 0 < (total := step.degrees_of_freedom[group.indices].sum()) < limit
+        ):
             logs[index] = math.log(group.strength * total / limit)
     return logs
 

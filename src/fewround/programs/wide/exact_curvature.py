@@ -22,6 +22,7 @@ from fewround.protocol.exchange import Steps
 
 PRECISION_BITS = 19  # of a product, after the elimination of the dense parameters
 
+_RECYCLED_PRECISION_BITS = 40  # in a slow direction, the products of heavy rows cancel
 _ITERATION_LIMIT = 500
 # A solution with so many iterations keeps its directions: the first one, and each further one.
 _FIRST_RECYCLING_COUNT, _RECYCLING_COUNT = 6, 4
@@ -167,6 +168,8 @@ class ExactCurvature:
         Most errors grow with the root of the inflation. Those in the directions that only the
         penalty determines start far smaller, but grow with the inflation itself.
         """
+        if not self.objective.recycled_directions.is_empty:
+            bits = _RECYCLED_PRECISION_BITS
         inflation = max(part.level_inflation for part in self.one_way.parts)
         gain = max(math.sqrt(max(inflation, 1.0)), _PENALTY_ERROR_SHARE * inflation)
         bits = min(bits + math.ceil(math.log2(gain)), FULL_MANTISSA_BITS)

@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from fewround.passes.wide.determinant_gradient import WideDeterminantRequest
+from fewround.passes.wide.level_sums import round_mantissas
 from fewround.programs.newton.laplace_term import needs_laplace_term
 from fewround.programs.newton.objective import LaplaceTerm
 from fewround.programs.wide.exact_curvature import ExactCurvature
@@ -20,7 +21,8 @@ _STALE_DEGREES_OF_FREEDOM, _STALE_SHARE = 0.05, 0.02
 _SOLUTION_TOLERANCE = 1e-2
 # The completion's error and the probes' noise grow with the degrees of freedom for each row.
 _NEGLIGIBLE_LEVERAGE, _MINIMUM_PROBE_COUNT, _PROBES_PER_LEVERAGE = 0.01, 16, 512
-_MAXIMUM_ENTRY_COUNT = 2**20  # parameters times probes
+_MAXIMUM_ENTRY_COUNT = 2**20  # parameters times probes, and of a matrix that is not rounded
+_MANTISSA_BITS = 28  # 5 of 8 bytes, so that the largest request compresses to fit in a message
 
 
 def renew_laplace_term(
@@ -37,6 +39,9 @@ def renew_laplace_term(
             return posterior
     count = structure.dense_count
     matrices = yield from _compute_covariances(posterior, information)
+    for matrix in matrices:
+        if matrix is not None and matrix.size > _MAXIMUM_ENTRY_COUNT:
+            round_mantissas(matrix, _MANTISSA_BITS)
     request = WideDeterminantRequest(
         structure.row_design, estimate[:count], structure.compute_effects(estimate), *matrices
     )

@@ -41,6 +41,7 @@ _STRENGTH_TOLERANCE, _MINIMUM_TRACE_TOLERANCE = 5e-4, 1e-7  # of the errors that
 _SOLUTION_TOLERANCE = 3e-3  # for one parameter
 # The errors of a probe's first two products only perturb it. Most large fits need no others.
 _ROUNDED_PAIR_COUNT, _ROUNDED_SHARE, _FIRST_PRECISION_BITS = 32, 0.2, 7
+_DEGREES_OF_FREEDOM_TOLERANCE = 3e-3  # relative: a standard deviation, also of the residual ones
 _WEAK_DEGREES_OF_FREEDOM = 1e-3
 _SIGNIFICANT_CORRECTION = 3.0  # of a weak term's trace, in standard errors
 
@@ -90,6 +91,17 @@ class Probes:
         dense = self._sums[: self._structure.dense_count] / self.pair_count
         traces = self._traces.mean(axis=0) * self._mark_corrected_traces()
         return replace(self._posterior, corrections=(dense, traces))
+
+    def sample_degrees_of_freedom(self, pair_count: int) -> Steps[Posterior]:
+        """Return `correct_posterior`, from at least `pair_count` pairs and an accurate total."""
+        row_count = self._posterior.objective.dense.totals.observation_count
+        while True:
+            yield from self.draw_pairs(pair_count)
+            total = (posterior := self.correct_posterior()).degrees_of_freedom
+            limit = _DEGREES_OF_FREEDOM_TOLERANCE * max(min(total, row_count - total), 1.0)
+            if not self.estimate_trace_errors().sum() > limit:
+                return posterior
+            pair_count = 2 * self.pair_count
 
     def estimate_trace_errors(self) -> FloatArray:
         """Return the standard deviation of each trace of `correct_posterior`."""

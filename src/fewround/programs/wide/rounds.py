@@ -415,8 +415,7 @@ class _WideSource(StepSource[WideIteration, WideStep]):
                 self._start_exact_steps()
                 return None
         if len(posterior.objective.strengths):
-            yield from probes.draw_pairs(self._exact_steps.pair_count)
-            posterior = probes.correct_posterior()
+            posterior = yield from probes.sample_degrees_of_freedom(self._exact_steps.pair_count)
         return (yield from self._certify_estimate(posterior, solution.information, sums))
 
     def correct_variances(self, solution: WideSolution) -> Steps[WideSolution]:
