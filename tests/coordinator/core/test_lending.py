@@ -115,6 +115,19 @@ def test_long_absence_gives_a_replica_only_rows_for_which_it_has_room(
     assert borrowed_ids == (ring.list_ids(0) if is_lent else set())
 
 
+def test_worker_without_rows_gets_its_share_while_others_are_lent():
+    ring = Ring(month_count=8)
+    for index in (5, 6):  # as after a drain of w5
+        ranges = ((block.id, 0, ROW_COUNT) for block in ring.series[index])
+        owners.move_ranges(ring.locations.update_index(), dict.fromkeys(ranges, "w6"))
+    ring.remove_workers(["w0"], 60)
+    ring.budget.refill()
+    parts = dict(ring.plan_job().parts)
+    assert {rows[0] for rows in parts["w5"]} & ring.list_ids(5)
+    assert {rows[0] for rows in parts["w1"]} == ring.list_ids(0) | ring.list_ids(1)
+    assert {x for part in parts.values() for x in part.borrowed_block_ids} == ring.list_ids(0)
+
+
 def test_new_leader_marks_no_rows_that_replicas_report_as_their_own():
     """Its ten minutes for a dead member therefore change no task."""
     ring = Ring()

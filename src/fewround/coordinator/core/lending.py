@@ -41,11 +41,13 @@ def find_borrowed_ranges(
 
 def can_take_ranges(table: AssignmentTable, masks: Masks) -> bool:
     """Return whether no replica would be overloaded if it owned the ranges of `masks`."""
-    return all(
-        table.index.count_rows(table.parts[name].indices[mask]).sum()
-        <= _MAXIMUM_TAKEN_SHARE * table.parts[name].row_count
-        for name, mask in masks.items()
-    )
+    counts = count_borrowed_rows(table, masks).items()
+    return all(count <= _MAXIMUM_TAKEN_SHARE * table.parts[x].row_count for x, count in counts)
+
+
+def count_borrowed_rows(table: AssignmentTable, masks: Masks) -> dict[str, int]:
+    indices = {name: table.parts[name].indices[mask] for name, mask in masks.items()}
+    return {name: int(table.index.count_rows(items).sum()) for name, items in indices.items()}
 
 
 def mark_borrowed_ranges(

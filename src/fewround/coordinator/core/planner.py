@@ -121,7 +121,7 @@ class AssignmentPlanner:
     ) -> Generator[int, None, AssignmentPlan]:
         """Assign rows to `list_owning_workers`, in steps between which anything may change.
 
-        While rows of absent `members` are lent, no row changes its owner. Nor does any if
+        The rows of absent `members` are lent, and keep their owners. No row changes its owner if
         `members` is None, which means that they are unknown, or without `may_move`.
         """
         registry, dataset = self._registry, snapshot.dataset
@@ -131,11 +131,12 @@ class AssignmentPlanner:
         self._hashed.pop(dataset, None)
         self._shares.pop(dataset, None)
         masks = self._find_lent_ranges(saved, locations, members) if members else {}
-        rebalancer = Rebalancer(saved.table, locations, registry.speeds, registry.row_limits)
-        may_move = may_move and members is not None and not masks
+        rebalancer = Rebalancer(saved.table, locations, registry.speeds, registry.row_limits, masks)
+        may_move = may_move and members is not None
         if may_move and (moves := rebalancer.move_ranges(self._budget, next(self._turns))):
             blocks = filter(None, (snapshot.get_block(rows[0]) for rows in moves))
             self._series[dataset].record_owners(blocks, moves, locations)
+            masks = self._find_lent_ranges(saved, locations, members) if members and masks else {}
         self._budget.reserve_blocks(block_count)
         plan = _extract_plan(saved)
         _check_plan(plan, snapshot)  # after an error, the next job starts without `saved`

@@ -3,13 +3,14 @@
 import math
 import statistics
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import chain
+from itertools import chain, compress
 
 import numpy as np
 
 from fewround.coordinator.core import owners
 from fewround.coordinator.core.assignment_table import AssignmentTable
 from fewround.coordinator.core.block_locations import BlockLocations
+from fewround.coordinator.core.lending import Masks, count_borrowed_rows
 from fewround.coordinator.core.parts import Part
 from fewround.coordinator.core.work_budget import WorkBudget
 from fewround.protocol.file_series import group_series
@@ -38,13 +39,20 @@ class Rebalancer:
         locations: BlockLocations,
         speeds: Mapping[str, float],
         row_limits: Mapping[str, float],
+        masks: Masks,
     ) -> None:
-        """`row_limits` has the rows that each worker can keep cached."""
+        """`row_limits` has the rows that each worker can keep cached.
+
+        The borrowed rows of `masks` do not move. They add to a worker's load only as a target.
+        """
+        self._masks, borrowed = masks, count_borrowed_rows(table, masks)
+        self._borrowed_loads = {x: count / speeds.get(x, 1.0) for x, count in borrowed.items()}
         self._table, self._locations = table, locations
         self._speeds, self._row_limits = speeds, row_limits
         self._row_counts = table.row_counts.copy()
         self._loads = {
-            name: count / speeds.get(name, 1.0) for name, count in self._row_counts.items()
+            name: (count - borrowed.get(name, 0)) / speeds.get(name, 1.0)
+            for name, count in self._row_counts.items()
         }
         self._first_loads, loads = self._loads.copy(), list(self._loads.values()) or [0.0]
         self._overload = max(
@@ -61,6 +69,8 @@ class Rebalancer:
             if not (part and loads[owner] > self._overload and self._may_move(owner, part, turn)):
                 continue
             ranges = dict(zip(part, part.indices.tolist(), strict=True))
+            if owner in self._masks:
+                ranges = dict(compress(ranges.items(), ~self._masks[owner]))
             for rows, holders in self._locations.find_holders(self._sort_ranges(owner, ranges)):
                 if rows not in ranges or not (
                     target := self._choose_target(owner, rows[2] - rows[1], holders)
@@ -107,12 +117,11 @@ class Rebalancer:
 
     def _choose_target(self, owner: str, row_count: int, holders: Sequence[str]) -> str | None:
         loads = self._loads
-        if not (
-            target := min(filter(loads.__contains__, holders), key=loads.__getitem__, default=None)
-        ):
+        totals = {x: loads[x] + self._borrowed_loads.get(x, 0.0) for x in holders if x in loads}
+        if not (target := min(totals, key=totals.__getitem__, default=None)):
             return None
-        target_load = loads[target] + row_count / self._speeds.get(target, 1.0)
-        threshold = max(self._overload, loads[target] / _REBALANCE_RATIO, target_load)
+        target_load = totals[target] + row_count / self._speeds.get(target, 1.0)
+        threshold = max(self._overload, totals[target] / _REBALANCE_RATIO, target_load)
         if loads[target] >= self._first_loads[target] + _MOVE_SHARE * self._median_load:
             threshold = max(threshold, _STRAGGLER_RATIO * self._median_load)
         if loads[owner] <= threshold:
