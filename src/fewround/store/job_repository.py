@@ -302,8 +302,8 @@ class JobRepository(RecordRepository):
     async def delete_job(self, job_id: str, check: Callable[[], None] = lambda: None) -> None:
         """Delete a job, and its assignment log unless another uses it, even in a full store.
 
-        Its recent `request_id`, and those of the requests that joined it, leave receipts, so that a
-        delayed submission starts no other job.
+        Its recent `request_id`, and those of up to 64 requests that joined it, leave receipts, so
+        that a delayed submission starts no other job.
         An error of `check` prevents the deletion.
         """
         status = self._jobs[job_id]
@@ -311,8 +311,9 @@ class JobRepository(RecordRepository):
         log_id, receipt_ids = status.assignment_log, []
         if status.request_id and status.submitted_at > time.time() - RECEIPT_SECONDS:
             receipt_ids.append(compute_receipt_id(status.submitter, status.request_id))
-        joined_ids = sorted(self._request_ids.get(job_id, ()))[:_MAXIMUM_RECEIPT_COUNT]
-        receipt_ids += [compute_receipt_id(status.submitter, item) for item in joined_ids]
+        joined_ids = sorted(self._request_ids.get(job_id, set()) - {_UNSAVED_REQUEST_ID})
+        for request_id in joined_ids[:_MAXIMUM_RECEIPT_COUNT]:
+            receipt_ids.append(compute_receipt_id(status.submitter, request_id))
         prefixes = [f"{key}{job_id}/" for key in (JOB_PREFIX, SUBMISSION_PREFIX, RESULT_PREFIX)]
         if log_id and sum(job.assignment_log == log_id for job in self._jobs.values()) == 1:
             prefixes.append(f"{ASSIGNMENT_PREFIX}{log_id}/")

@@ -185,6 +185,12 @@ def test_last_worker_of_a_shared_dataset_needs_no_drained_or_former_one(
     assert not quorums.is_blocked_by_retired_workers([present], planned, set())
 
 
+def test_cold_start_after_a_shutdown_needs_no_replaced_worker_of_shared_datasets():
+    holders = quorums.Holders(frozenset("abcd"), 1, is_shared=True)
+    saved = quorums.plan_shutdown((Quorum(frozenset("cd"), 1),), holders)
+    assert quorums.can_confirm_store(saved, set("cd"))
+
+
 def test_cold_start_after_a_shutdown_needs_no_drained_worker():
     holders = quorums.Holders(frozenset("abcd"), 2, draining_workers=frozenset("cd"))
     saved = quorums.plan_shutdown((Quorum(frozenset("ab"), 1),), holders)

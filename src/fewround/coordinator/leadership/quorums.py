@@ -116,7 +116,7 @@ def plan_shutdown(saved: tuple[Quorum, ...], holders: Holders) -> tuple[Quorum, 
     It begins a change like any other, so the next write needs the `saved` quorums too.
     """
     workers = holders.workers - holders.draining_workers  # those may be gone for good
-    if saved[-1].workers >= workers:
+    if holders.is_shared or saved[-1].workers >= workers:  # a shared holder may be replaced
         return saved
     return *saved, Quorum(workers, math.ceil(len(workers) / 2))
 
