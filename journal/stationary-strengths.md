@@ -62,7 +62,7 @@ Two factors at first [compared maxima at the other factor's effects](bugs/estima
 Before those fixes, one of the 200 models from seed 7,000 was 0.14 standard errors from its dense form. After them, the 200 from seed 8,000, of which 59 have two factors, are all within 0.022, and refit to
 themselves within 0.002. In one of them, a slope with 0.3 degrees of freedom has strengths 6% apart, and so standard errors 2.7% apart, as it had before. The others are within 0.2%.
 
-The 200 from seed 20,000 are within 0.031, and refit to themselves within 0.005. Two take over 25 rounds, 43 and 30. Of 200 further models with a smooth term and 500 to 4,000 rows, 199 are within 0.04, and all refit within 0.009.
+The 200 from seed 20,000 are within 0.031, and refit to themselves within 0.005. Two take over 25 rounds, 43 and 30. The 200 from seed 40,000 are within 0.006 and 0.004. Of 200 further models with a smooth term and 500 to 4,000 rows, 199 are within 0.04, and all refit within 0.009.
 In the other, one form's surface is flat and the other's has 0.07 more degrees of freedom, so a coefficient that is nearly 0 differs by 0.25 of its tiny standard error.
 
 The Laplace term and the [kept directions](crossed-errors.md#very-unequal-weights) leave the benchmarks' rounds, exchanges and bytes as they were. These are the CPU seconds of a cluster with three workers, in three fits after the first, with both versions running at once on a loaded machine.

@@ -17,4 +17,4 @@
 An independent tester (a model) found that the new columns got 9 of 12 Tweedie fits with an age of 9,999 refused, where 0.6.0 refused 4. Beside the outlier, the estimate and the strength converged linearly, and the eighth such round counted as a stall.
 A round that lowers the predicted decrease by a tenth no longer ends a fit, and 16 of 16 seeds fit (`test_tweedie_curve_with_a_claim_free_outlier_fits`). A new fit that is still refused is repeated once with the plain columns.
 
-Of the tester's first 100 random cases, 5 are refused: three with `ti` beyond 10⁷ ranges, as in 0.6.0, and two with outliers on both sides. Release 0.6.0 fits those two, and they were refused before this change too. Their cause is not known.
+Of the tester's first 100 random cases, 5 are refused: three with `ti` beyond 10⁷ ranges, as in 0.6.0, and two with outliers on both sides. Release 0.6.0 fits those two, and they were refused before this change too. Their cause is not known, and an `xfail` test has such a case.

@@ -430,3 +430,13 @@ def test_refused_columns_for_a_saturated_outlier_are_replaced_by_the_plain_ones(
     monkeypatch.setattr(fit_program, "_fit_terms", refuse_marked_design)
     rows = create_outlier_rows(300, 0)
     assert verify_on_frame(fewround.fit(rows, "claims ~ s(value)"), rows) == []
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="such fits take 192 rounds or more")
+def test_curve_with_equally_distant_outliers_on_both_sides_fits(monkeypatch):
+    monkeypatch.setattr("fewround.programs.newton.rounds.MAXIMUM_ROUND_COUNT", 100)
+    generator = np.random.default_rng(2)
+    ages = generator.integers(18, 86, 3000)
+    rows = pd.DataFrame({"age": ages, "n": generator.poisson(0.2 * np.exp(0.01 * (ages - 50)))})
+    rows.loc[:1] = [(-9_999_999, 0), (9_999_999, 0)]
+    fewround.fit(rows, "n ~ s(age, k=3)")
