@@ -8,10 +8,17 @@ was decided by one rule: if the product is weaker than a promise, the product ch
 | Conflict | Decision |
 |---|---|
 | 10. A fault only delays or refuses a job, yet three kills or five crashed leaders failed one | They no longer fail it; see the [jobs' faults](bugs/jobs). A full output disk still fails a scoring job, since it is no crash, pause or network failure |
-| 11. One holder of each row is enough, yet scoring waited for a worker that stopped during the rename | See the [outputs' faults](bugs/copies) |
 | 13. Nothing is deleted by default, yet a night's job was deleted after 100 results | A model keeps all results. A published file has a compact manifest, and the store has the full one |
 | 14. A hold outlasts any update, yet wider limits or `model delete` ended it | A hold belongs to the dataset |
-| 16. A worker's state may be lost, yet some removed Delta files were served only from it | See the [tables' faults](bugs/tables) |
+
+## The product is still weaker
+
+Each has a strict xfail test and a line in the README's known issues.
+
+| Conflict | State |
+|---|---|
+| 11. One holder of each row is enough, yet scoring waits for a worker that stopped during the rename | [Two histories leave the same evidence](bugs/jobs/scoring-waits-for-a-rename.md) |
+| 16. A worker's state may be lost, yet some removed Delta files are served only from it | Column names are now in the store. Deletion vectors and randomized prefixes past their retention could be too, but are not |
 
 ## A page was wrong or incomplete
 
@@ -40,7 +47,7 @@ The manual promises none of these, and each is measured there.
 | Conflict | State |
 |---|---|
 | 2. The vectors are small | Their size depends on the model and never on the rows. The main job's reply has a matrix of 60 by 60 |
-| 3. The cross table is never sent, yet its products can determine it | See the [method of wide factors](../docs/wide-method.md) |
+| 3. The cross table is never sent, yet its products can determine it | The manual now says [what the coordinator learns](../docs/wide-factors.md#what-the-coordinator-learns) |
 | 5. One or two rounds | That holds for the main job, and for 262 of 263 Poisson fits of the [study](../docs/study.md) |
 | 6. The pilot averages extrapolated fits | It extrapolates score pairs, which the [study](../docs/study.md) compares with that. The certificate does not depend on the pilot |
 | 9. 800 workers | The largest real cluster had 496, and 800 were emulated |
