@@ -137,6 +137,25 @@ def test_timely_night_follows_manual_commits(nights):
     assert get_snapshot(result) == snapshot
 
 
+def test_unchanged_nights_follow_manual_commits_of_column_types(nights):
+    for definition in ("age=number,scale=0", "area=A<B<C"):
+        nights.commit_files(count_rows(1), f"--column-type={definition}")
+    snapshot = nights.describe_dataset()["snapshot"]
+    for night in (2, 3):
+        assert get_snapshot(nights.run_night(night, count_rows(1), model="a")) == snapshot
+
+
+@pytest.mark.parametrize("is_separate", [False, True])
+def test_column_type_does_not_order_a_manual_replacement(nights, is_separate):
+    nights.write_file(1, seed=2)
+    options = count_rows(1), "--remove=1.parquet"
+    if is_separate:
+        nights.commit_files(*options)
+        options = ()
+    nights.commit_files(*options, "--column-type=age=number,scale=0")
+    assert "not named like a night" in nights.run_night(2, count_rows(1), model="a", exit_code=3)
+
+
 def test_timely_night_follows_the_correction_of_another_model(nights):
     nights.write_file(2)
     nights.run_night(2, model="a", exit_code=3, MAX_RATE_CHANGE="1e-9")

@@ -1,7 +1,8 @@
 """The checks that a producer's statement does not undo a commit of which it did not know."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -63,7 +64,7 @@ async def check_order(
     # A producer may copy the latest id into its header, so only the option confirms kept blocks.
     if difference.request.stated_parent or (has_parent and has_full_list):
         return check._replace(obstacles=[])
-    obstacles = check.obstacles or _check_unordered_commit(difference)
+    obstacles = check.obstacles or await _check_unordered_commit(repository, difference)
     if not (obstacles or has_parent):
         obstacles = await _check_later_commits(repository, deliveries, difference)
     remedy = f"To commit it as it is, pass --parent {difference.dataset.latest_snapshot}."
@@ -100,7 +101,7 @@ def _check_reverts(
     return OrderCheck(obstacles, tuple(settled_reverts), pack_ids(sorted(settled_ids)).tobytes())
 
 
-def _check_unordered_commit(difference: Difference) -> list[Obstacle]:
+async def _check_unordered_commit(repository: Repository, difference: Difference) -> list[Obstacle]:
     """Return an obstacle if a night without hashes would only take a commit that has no order.
 
     That commit may have this night's files, or those of a later night. A table's version tells them
@@ -118,17 +119,35 @@ def _check_unordered_commit(difference: Difference) -> list[Obstacle]:
         return bool(record.night) or (is_named and has_same_form(record.name, night))
 
     records = dataset.deliveries.values()
-    is_ordered = any(x.snapshot == latest and (x.reverts or is_night(x)) for x in records)
+    ordered_ids = {item.snapshot for item in records if item.reverts or is_night(item)}
     last_night = max(filter(is_night, records), key=lambda item: item.sequence, default=None)
-    if is_ordered or last_night is None:
+    if latest in ordered_ids or last_night is None:
         return []
     if request.expect_rows not in (None, dataset.snapshots[last_night.snapshot].summary.row_count):
+        return []
+    if await _has_only_type_changes(repository, difference, ordered_ids):
         return []
     message = (
         f"Night {night!r} changes no file of snapshot {latest}, whose commit is not named like a "
         "night. If this call is delayed, that snapshot may have a later night's files."
     )
     return [Obstacle("out_of_order", message)]
+
+
+async def _has_only_type_changes(
+    repository: Repository, difference: Difference, base_ids: Set[str]
+) -> bool:
+    """Return whether the commits since the last of `base_ids` have changed types, and no file."""
+    dataset = difference.dataset
+    for key, parent_id in pairwise(reversed(dataset.snapshots)):
+        if dataset.snapshots[key].schema is None:
+            return False
+        parent = await repository.load_snapshot(dataset.name, parent_id)
+        if parent.table.digest != difference.latest.digest:
+            return False
+        if parent_id in base_ids:
+            return True
+    return False
 
 
 async def _check_later_commits(
