@@ -55,8 +55,7 @@ Such deliveries count as equal shares of the merged file, which is exact for a m
 
 The same guess applies if the file's only holder is silent at the commit and at the run. Waiting for it would stop each backlog of an overwriting producer during any outage, although replicas have all rows.
 
-It also applies to a backlog in shared storage, with an expected failure, and there a fix is possible but was not built. Workers load only listed objects, and a listing omits `_retained/`.
-The commit would have to list and hash those objects, and save their sources in the delivery's record. A delivery that was committed before its replacement is judged exactly.
+In shared storage, the commit of a backlog [loads its retained files](bugs/nights/shared-backlog-skips-retained-file.md), so the guess applies only to deleted ones.
 
 ## Cost
 

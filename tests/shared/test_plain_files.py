@@ -86,6 +86,40 @@ def test_deliveries_keep_earlier_snapshots_through_retained_files(cluster, name,
     check_fit(cluster, name, nights[0])
 
 
+def test_only_a_backlog_reads_retained_files_and_a_new_leader_judges_them(
+    cluster, store, name, tmp_path
+):
+    location, faulty = f"s3://lake/{name}", create_rows(1, 1500)
+    faulty = faulty.set_column(5, "claims", pa.array([0] * len(faulty)))
+    merged = pa.concat_tables([faulty, create_rows(2, 30_000)])
+
+    def write_delivery(number, rows, removed_glob=None):
+        previous = str(number - 1) if number else None
+        with DeliveryWriter(tmp_path, name, str(number), previous=previous) as writer:
+            if removed_glob:
+                writer.remove_files(removed_glob)
+            writer.write_table(rows, f"night={number}")
+        return writer.path
+
+    def upload_files(directories):
+        for path in (x for item in directories for x in (tmp_path / item).rglob("*.parquet")):
+            store.write_object(f"{location}/{path.relative_to(tmp_path)}", path.read_bytes())
+
+    cluster.client.create_dataset(name, location=location)
+    cluster.client.create_model(name, name, FORMULA, exposure="exposure", max_rate_change=0.5)
+    paths = [write_delivery(0, create_rows(0, 60_000))]
+    paths += write_delivery(1, faulty), write_delivery(2, merged, "night=1/*")
+    upload_files(["night=0", "_retained"])
+    cluster.client.wait_for_run(cluster.client.submit_run(name, delivery=paths[0]))
+    assert store.proxy.count_bytes("/_retained/") == 0
+    upload_files(["night=2"])
+    cluster.client.commit_dataset(name, delivery=paths[1:])
+    cluster.restart(cluster.get_leader())
+    erase_workers(cluster)
+    [result] = cluster.client.wait_for_run(cluster.client.submit_run(name))["results"]
+    assert list(result["hold"]["deliveries"]) == ["1"]
+
+
 def test_an_erasure_releases_the_copies_of_an_earlier_snapshot(cluster, store, name):
     def count_copies():
         return sum(len(list_copies(cluster, worker, name)) for worker in cluster.worker_names)

@@ -4,5 +4,5 @@
 - **Showed:** Faulty rows were published after a compaction of only the delivery's small files, after the revert of a later rewrite, if the retained file's holder had missed the commit, or if a later faulty night took the only hold while `mean_bounds` were unchecked.
 - **Cause:** The dilution counted the delivery's untouched files, and lost restored blocks. An unknown row count stayed unknown. A limit without a value named no delivery.
 - **Fix:** The share is that of the replaced rows, and a restored successor is one again. A run asks the workers for unknown row counts. Unchecked bounds hold each diluted delivery.
-- **Cost:** More deliveries count as diluted, and a run scans the dataset once more if a member has no inventory. **Still open,** with an expected failure: a [backlog in shared storage](../../diluted-deliveries.md#what-remains).
+- **Cost:** More deliveries count as diluted, and a run scans the dataset once more if a member has no inventory. A backlog in shared storage needed [its own fix](shared-backlog-skips-retained-file.md).
 - **Test:** `tests/end_to_end/nights/test_diluted_deliveries.py`.

@@ -31,6 +31,7 @@ class SupersededChange(NamedTuple):
     added_ids: bytes
     removed_ids: bytes
     added_row_counts: bytes
+    replaced_sources: bytes = b""
 
 
 @dataclass(frozen=True, slots=True)

@@ -102,3 +102,6 @@ class DeliveryRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # `ROW_COUNT_TYPE` for each of `added_ids`.
     removed_ids: bytes | None = None
     added_row_counts: bytes = b""
+    # Only if `is_superseded`, in shared storage: from `pack_block_sources`, for those of
+    # `added_ids` that `snapshot` lacks.
+    replaced_sources: bytes = b""

@@ -16,6 +16,7 @@ from fewround.protocol.sources import (
 )
 
 _decode_sources = msgpack.Decoder(list[bytes]).decode
+_decode_block_sources = msgpack.Decoder(dict[str, bytes]).decode
 
 
 class Failure(Struct, frozen=True, array_like=True, gc=False):
@@ -32,6 +33,10 @@ class ListingQuery(Struct, frozen=True, array_like=True):
     iceberg_table: str
     version: int | str | None = None  # a table's version, tag or branch; None is the latest
     committed: TableVersion | None = None
+    # With `retained_paths`, the listing has only their versions in `_retained/`. If a path has one
+    # in the directory of any of `delivery_names`, its versions in other directories are omitted.
+    retained_paths: frozenset[str] = frozenset()
+    delivery_names: frozenset[str] = frozenset()
 
 
 class Listing(Struct, frozen=True, kw_only=True):
@@ -73,3 +78,12 @@ def pack_sources(sources: list[Source]) -> tuple[str, bytes]:
 def unpack_sources(content: bytes) -> list[bytes]:
     """Return each `Source`, still encoded."""
     return _decode_sources(zstandard.decompress(content))
+
+
+def pack_block_sources(sources: dict[str, bytes]) -> bytes:
+    """Return `DeliveryRecord.replaced_sources`, given each `HeldBlock.source` by block id."""
+    return zstandard.compress(msgpack.encode(sources), 1) if sources else b""
+
+
+def unpack_block_sources(content: bytes) -> dict[str, bytes]:
+    return _decode_block_sources(zstandard.decompress(content)) if content else {}

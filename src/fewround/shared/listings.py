@@ -13,6 +13,7 @@ from fewround.locations.storage import Storage
 from fewround.protocol.shares import Listing, ListingQuery
 from fewround.shared.delta_tables import DeltaTableReader
 from fewround.shared.plain_files import create_plain_listing, find_plain_files
+from fewround.shared.retained_files import list_retained_files
 
 if TYPE_CHECKING:
     from fewround.shared.iceberg_tables import IcebergTableReader
@@ -34,6 +35,8 @@ class Lister:
 
     def list_location(self, dataset: str, query: ListingQuery) -> Listing:
         """Raise `StorageError` if the location cannot be read, or has an unsupported feature."""
+        if query.retained_paths:
+            return list_retained_files(self._storage, query)
         with self._locks[dataset]:
             if query.iceberg_table or query.uri.endswith(_METADATA_SUFFIXES):
                 return self._get_iceberg_reader(dataset).list_files(query)

@@ -29,9 +29,9 @@ from fewround.blocks.partitions import parse_partitions
 from fewround.blocks.records import BlockFile, RemoteObject, inspect_file
 from fewround.locations.objects import StorageError, create_changed_error
 from fewround.locations.storage import Storage
-from fewround.protocol.deliveries import RETAINED_DIRECTORY
 from fewround.protocol.shares import ShareItem
 from fewround.protocol.sources import Deletion, Source, TableSchema
+from fewround.shared.retained_files import iterate_retained_sources
 
 _POSITION_COLUMNS = ["file_path", "pos"]
 
@@ -112,11 +112,10 @@ class SourceLoader:
         if item.version_id:
             yield source.uri, item.version_id
         if item.block_id and not source.schema_key:
-            directory = source.uri[: source.path_start] + RETAINED_DIRECTORY
-            for info in self._storage.list_objects(directory):
-                path = info.uri[len(directory) + 1 :].partition("/")[2]
-                if (path, info.size) == (source.path, source.size):
-                    yield info.uri, ""
+            location = source.uri[: source.path_start - 1]
+            for _, retained in iterate_retained_sources(self._storage, location):
+                if (retained.path, retained.size) == (source.path, source.size):
+                    yield retained.uri, ""
 
     def _load_copy(
         self, source: Source, item: ShareItem, schema: TableSchema | None, known: BlockFile

@@ -120,16 +120,58 @@ def test_small_faulty_file_that_is_overwritten_before_its_commit_is_held(portfol
     portfolio.run("--delivery", *paths, exit_code=3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no worker loads the replaced file")
-def test_small_faulty_file_of_a_backlog_in_shared_storage_is_held(cluster, portfolio):
+@pytest.fixture
+def shared_portfolio(cluster, portfolio):
     portfolio.dataset += "-shared"
     portfolio.root = cluster.data_root.parent / "lake" / portfolio.dataset
     portfolio.root.mkdir(parents=True)
     cluster.client.create_dataset(portfolio.dataset, key="record", location=portfolio.root.as_uri())
     portfolio.create_model()
-    paths = compact_missed_deliveries(portfolio, FAULTY_ROWS["claims"], "none", 30_000)
-    run = cluster.client.submit_run(portfolio.dataset, delivery=paths)
-    assert cluster.client.wait_for_run(run)["results"][0]["status"] == "held"
+    return portfolio
+
+
+@pytest.mark.parametrize("fault", [None, "claims", "bounds"])
+def test_retained_files_of_a_backlog_in_shared_storage_decide(shared_portfolio, fault):
+    portfolio, name = shared_portfolio, shared_portfolio.get_name("a")
+    if fault != "claims":
+        portfolio.client.update_model(name, mean_bounds={"age": [50, 57]})
+    rows = FAULTY_ROWS.get(fault, CORRECT_ROWS)
+    paths = compact_missed_deliveries(portfolio, rows, "none", 30_000)
+    result = portfolio.run("--delivery", *paths, exit_code=3 if fault else 0)["a"]
+    assert list_causes(result) == (["2"] if fault else [])
+    fit = portfolio.client.get_model_fit(name, "4")
+    assert (fit.verify(), fit.nobs) == ([], 91_500)
+    assert fit.result.changes.new_blocks.deliveries["2/replaced files"].row_count == 1500
+
+
+@pytest.mark.parametrize("directory", ["3", "backup"])
+def test_overwritten_file_in_shared_storage_is_judged_after_a_later_commit(
+    shared_portfolio, directory
+):
+    """The later commit makes the workers drop the file, so the run needs its stored source."""
+    portfolio = shared_portfolio
+    portfolio.run_delivery("1", create_rows(1, 60_000))
+    merged, paths = pd.concat([FAULTY_ROWS["claims"], create_rows(3, 30_000)]), []
+    for name, rows in {"2": FAULTY_ROWS["claims"], "3": merged}.items():
+        rows.to_parquet(source := portfolio.directory / "part", index=False)
+        with DeliveryWriter(
+            portfolio.root, portfolio.dataset, name, previous=portfolio.previous
+        ) as writer:
+            writer.remove_files("month.parquet", missing_ok=True)
+            writer.add_file("month.parquet", source)
+        paths.append(writer.path)
+        portfolio.previous = name
+    (portfolio.root / "_retained/3").rename(portfolio.root / "_retained" / directory)
+    portfolio.client.commit_dataset(portfolio.dataset, delivery=paths)
+    assert list_causes(portfolio.run_delivery("4", create_rows(4), exit_code=3)["a"]) == ["2"]
+
+
+@pytest.mark.parametrize("damage", ["deleted", "truncated"])
+def test_correct_backlog_in_shared_storage_needs_no_retained_file(shared_portfolio, damage):
+    paths = compact_missed_deliveries(shared_portfolio, CORRECT_ROWS, "none")
+    for path in list((shared_portfolio.root / "_retained").rglob("*.parquet")):
+        path.unlink() if damage == "deleted" else path.write_bytes(path.read_bytes()[:100])
+    assert shared_portfolio.run("--delivery", *paths)["a"]["status"] == "published"
 
 
 def test_delivery_that_a_mistaken_update_has_excluded_is_judged_again(portfolio):

@@ -26,6 +26,7 @@ from fewround.protocol.datasets import Block, Snapshot
 from fewround.protocol.deliveries import UNKNOWN_ROW_COUNT, DeliveryRecord
 from fewround.protocol.models import Change, HoldRecord
 from fewround.protocol.results import HeldDelivery, RefitChanges
+from fewround.protocol.shares import unpack_block_sources
 from fewround.store.records import DatasetRecord, HeldBlock
 from fewround.store.repository import Repository
 
@@ -150,16 +151,20 @@ class Lineage:
     ) -> Snapshot:
         """Return `snapshot` with the other blocks of `groups`, unless their snapshots have expired.
 
-        A block that was never committed has no source, which one in shared storage would need.
+        In shared storage, a never committed block needs the source in its delivery's record.
         """
         dataset = self._repository.datasets[snapshot.dataset]
         diluted = [x for item in groups.values() if item.dilution for x in item.dilution.blocks]
         block_ids = {x.id for x in diluted}.union(*(item.removed_ids for item in groups.values()))
         absent_ids = await asyncio.to_thread(list, filterfalse(snapshot.has_block, block_ids))
+        sources: dict[str, bytes] = {}
+        for name, group in groups.items():
+            if group.dilution and (record := dataset.deliveries.get(name)):
+                sources |= await asyncio.to_thread(unpack_block_sources, record.replaced_sources)
         blocks: dict[str, HeldBlock | None] = {
-            x.id: HeldBlock(x.id, x.path, x.row_count, ())
+            x.id: HeldBlock(x.id, x.path, x.row_count, (), source=sources.get(x.id, b""))
             for x in diluted
-            if not (dataset.shared or snapshot.has_block(x.id))
+            if (x.id in sources or not dataset.shared) and not snapshot.has_block(x.id)
         }
         keys = {previous, *list_new_deliveries(dataset, previous, snapshot.id).values()}
         reader, kept = _SnapshotReader(self._repository, dataset), dict[str, HeldBlock]()

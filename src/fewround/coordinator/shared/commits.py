@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fewround.coordinator.errors import ApiError
 from fewround.coordinator.history.listings import find_parent
+from fewround.coordinator.shared.backlogs import add_retained_files
 from fewround.coordinator.shared.distributor import Distributor
 from fewround.coordinator.shared.plans import SharePlan
 from fewround.coordinator.shared.resolver import (
@@ -51,8 +52,12 @@ async def scan_location(
         return [describe_failure(listed)]
     if obstacles := check_listing(dataset, request, listed.listing):
         return obstacles
-    if obstacles := _check_size(listed, max(len(service.workers.list_responsive()), 1)):
+    worker_count = max(len(service.workers.list_responsive()), 1)
+    if obstacles := _check_size(listed, worker_count):
         return obstacles
+    listed = await add_retained_files(service, distributor, request.deliveries, listed)
+    if isinstance(listed, Failure):
+        return [describe_failure(listed)]
     for delivery in request.deliveries:
         if delivery.reverts in dataset.snapshots and (
             parent := find_parent(dataset, delivery.reverts)
@@ -97,6 +102,9 @@ async def _wait_for_files(
         failures = {key: item for key, item in plan.failures.items() if key in listed.keys}
         if obstacles := _check_failures(request, listed, failures, sources):
             return obstacles
+        for key in plan.failures.keys() & listed.retained_keys:
+            if not plan.failures[key].is_permanent:
+                return [describe_failure(plan.failures[key])]
         scanned = await distributor.scan_workers()
         names = scanned.keys() & {worker.name for worker in service.workers.list_responsive()}
         inventories = {name: scanned[name] for name in sorted(names)}
@@ -139,7 +147,10 @@ def _has_listed_files(
     sources: Mapping[bytes, Source],
 ) -> bool:
     """Return False if a worker has lost a file, or has joined with others, since `plan`."""
-    files = (file for inventory in inventories.values() for file in inventory.files)
+    files = [file for inventory in inventories.values() for file in inventory.files]
+    retained_ids = {plan.loaded[key].block_id for key in listed.retained_keys if key in plan.loaded}
+    if retained_ids and not retained_ids <= {file.block_id for file in files}:
+        return False
     held = {(file.path, file.block_id) for file in files if file.is_live is None}
     keys = listed.keys & plan.loaded.keys()
     return held == {(sources[key].path, plan.loaded[key].block_id) for key in keys}

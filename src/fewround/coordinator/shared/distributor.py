@@ -24,7 +24,7 @@ from fewround.store.records import DatasetRecord, HeldBlock
 from fewround.store.repository import Repository
 
 _POLL_SECONDS = 0.025
-_LISTED_ITEM = ShareItem(is_listed=True)
+_LISTED_ITEM, _RETAINED_ITEM = ShareItem(is_listed=True), ShareItem(is_listed=False)
 
 Items = dict[bytes, ShareItem]  # by encoded source
 
@@ -264,25 +264,26 @@ class Distributor:
             self._sequence = dataset.sequence
             self._schemas |= dataset.shared.schemas if dataset.shared else {}
         earlier = {key: x for key, x in self._snapshots.items() if key != dataset.latest_snapshot}
-        listed = self._listed.keys if self._listed else None
-        if (inputs := (dataset.sequence, listed, set(earlier))) == self._source_inputs:
+        listed = self._listed
+        keys = listed and (listed.keys, listed.retained_keys)
+        if (inputs := (dataset.sequence, keys, set(earlier))) == self._source_inputs:
             return set()
         self._needed, changed_keys = await asyncio.to_thread(self._merge_items, listed, earlier)
         self._source_inputs = inputs
         return changed_keys
 
     def _merge_items(
-        self, listed: frozenset[bytes] | None, snapshots: Mapping[str, Snapshot]
+        self, listed: ListedFiles | None, snapshots: Mapping[str, Snapshot]
     ) -> tuple[NeededSources, set[bytes]]:
         self._snapshot_items = {
             key: self._snapshot_items.get(key) or _list_earlier_items(snapshot)
             for key, snapshot in snapshots.items()
         }
-        items: Items = {}
+        items = dict.fromkeys(listed.retained_keys if listed else (), _RETAINED_ITEM)
         for earlier in self._snapshot_items.values():
             items |= earlier
         items |= self.committed
-        current = self.committed.keys() if listed is None else listed
+        current = self.committed.keys() if listed is None else listed.keys
         items |= {key: replace(items[key], is_listed=False) for key in items.keys() - current}
         items |= dict.fromkeys(current - items.keys(), _LISTED_ITEM)
         known = self._needed

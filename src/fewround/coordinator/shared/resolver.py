@@ -3,11 +3,13 @@
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
+import numpy as np
 from msgspec.structs import replace
 from xxhash import xxh3_64_digest
 
+from fewround.block_ids import ID_TYPE, unpack_ids
 from fewround.coordinator.shared.workers import ListedFiles
-from fewround.datasets.candidates import Candidate
+from fewround.datasets.candidates import Candidate, SupersededChange
 from fewround.datasets.disk_changes import DiskChanges
 from fewround.datasets.path_index import PathIndex
 from fewround.datasets.resolution import Resolution
@@ -16,7 +18,7 @@ from fewround.protocol.api import CommitRequest
 from fewround.protocol.block_table import PackedBlocks, get_identity
 from fewround.protocol.commit import Obstacle, ObstacleCode
 from fewround.protocol.deliveries import Addition, Delivery
-from fewround.protocol.shares import Failure, ItemState, Listing, ShareItem
+from fewround.protocol.shares import Failure, ItemState, Listing, ShareItem, pack_block_sources
 from fewround.protocol.sources import (
     FailureCause,
     PinnedSource,
@@ -138,7 +140,8 @@ class SharedCommit:
             blocks = self._pin_blocks(blocks, self.loaded)
         changes = DiskChanges(changes.replicas, blocks, changes.committed_ids, changes)
         paths = PathIndex(blocks, candidate.paths)
-        return Candidate(changes, paths, candidate.obstacles, candidate.superseded)
+        superseded = self._pin_replaced_blocks(candidate.superseded, blocks)
+        return Candidate(changes, paths, candidate.obstacles, superseded)
 
     def update_location(
         self, changes: DiskChanges, parent: PackedBlocks[HeldBlock]
@@ -192,9 +195,28 @@ class SharedCommit:
                 block = best.get(*found)
                 known = decode_pinned_source(block.source).source if block.source else None
                 if known is None or self._rank_source(key, block) > self._rank_source(known, block):
-                    pinned = encode_pinned_source(PinnedSource(key, self.loaded[key].version_id))
-                    best[found[0]] = replace(block, source=pinned)
+                    best[found[0]] = replace(block, source=self._pin_source(key))
         return blocks.apply_changes(best.items())
+
+    def _pin_replaced_blocks(
+        self, superseded: list[SupersededChange], blocks: PackedBlocks[HeldBlock]
+    ) -> list[SupersededChange]:
+        """Return `superseded` with the source of each added block that `blocks` lacks."""
+        if not superseded:
+            return superseded
+        keys = {state.block_id: key for key, state in self.loaded.items()}
+        result = []
+        for change in superseded:
+            sources = {
+                block_id: self._pin_source(keys[block_id])
+                for block_id in unpack_ids(np.frombuffer(change.added_ids, ID_TYPE))
+                if block_id in keys and block_id not in blocks
+            }
+            result.append(change._replace(replaced_sources=pack_block_sources(sources)))
+        return result
+
+    def _pin_source(self, key: bytes) -> bytes:
+        return encode_pinned_source(PinnedSource(key, self.loaded[key].version_id))
 
     def _rank_source(self, key: bytes, block: HeldBlock) -> tuple[bool, bool]:
         """Prefer a listed source, and then the one at the block's path."""

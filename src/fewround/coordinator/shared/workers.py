@@ -33,6 +33,7 @@ NO_WORKER = Failure("unavailable", "No worker that may read the location is conn
 class ListedFiles:
     listing: Listing
     keys: frozenset[bytes]  # the encoded sources
+    retained_keys: frozenset[bytes] = frozenset()  # those in `_retained/` that a backlog needs
 
 
 class ConcurrentChecks:
