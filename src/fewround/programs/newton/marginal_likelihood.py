@@ -15,6 +15,8 @@ from fewround.programs.newton.strength_search import (
     LOG_STEP_TOLERANCE,
     Criterion,
     StrengthSearch,
+    list_cluster_logs,
+    measure_cluster_spreads,
 )
 from fewround.protocol.aggregate import FloatArray
 
@@ -86,11 +88,11 @@ class MarginalLikelihood(StrengthSearch):
             [(math.log(g.strength), g.log_change_limit) for g in previous.groups if g.is_estimated]
         )
         lowest = np.minimum(centers - radii, _find_negligible_logs(step, groups, radii))
-        lowest = np.maximum(lowest, centers - _MAXIMUM_LOG_DECREASE)
-        lower, upper, weak = (
-            np.clip(means + math.log(share), lowest, centers + radii)
-            for share in (*_STRENGTH_RANGE, _WEAK_STRENGTH)
-        )
+        self._cluster_logs = list_cluster_logs(groups, ratios)
+        spreads = measure_cluster_spreads(self._cluster_logs)
+        lowest = np.maximum(lowest, centers - _MAXIMUM_LOG_DECREASE - spreads)
+        lower, upper, weak = (means + math.log(x) for x in (*_STRENGTH_RANGE, _WEAK_STRENGTH))
+        lower, upper, weak = np.clip([lower - spreads, upper, weak], lowest, centers + radii)
         super().__init__(lower, upper, (self._weights * self._is_counted).any(axis=1))
         # Without shrinkage, the sparse corners of a tensor product would dominate its moments.
         self._is_smooth = np.array([group.is_smooth for group in groups])
@@ -103,6 +105,7 @@ class MarginalLikelihood(StrengthSearch):
             return None
         if is_global:
             best = self.find_highest_maximum(best, self._start, self._is_smooth)
+            best = self.search_clusters(best, self._cluster_logs)
         if np.abs(best.logs - initial).max() < LOG_STEP_TOLERANCE:
             return None
         estimated = iter(np.exp(best.logs).tolist())

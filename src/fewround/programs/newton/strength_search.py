@@ -1,10 +1,11 @@
 """Newton's method in the logarithms of estimated strengths, for any marginal likelihood."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from fewround.model.design.penalty import Mask
+from fewround.model.design.penalty import Mask, PenaltyGroup
 from fewround.protocol.aggregate import FloatArray
 
 _LOG_STEP_LIMIT, LOG_STEP_TOLERANCE = 3.0, 1e-4
@@ -13,6 +14,7 @@ CRITERION_TOLERANCE = 1e-6  # a smaller difference of the criterion is a tie
 _SAME_MAXIMUM_LOG_DISTANCE = 0.2  # a search that comes this near a known maximum ends
 _FLAT_CURVATURE = 0.05  # below it, a rising strength takes the longest step
 _ITERATION_LIMIT = 60
+_CLUSTER_LOG_GAP = 6.0  # between the ratios of information to weight of a smooth term's curves
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,6 +26,32 @@ class Criterion:
     gradient: FloatArray
     hessian: FloatArray
     moment_logs: FloatArray  # at which each group's penalty would equal its degrees of freedom
+
+
+def list_cluster_logs(
+    groups: Sequence[PenaltyGroup], ratios: Sequence[FloatArray]
+) -> list[list[float]]:
+    """Return the median log of each cluster of `ratios`, for each smooth group that has several.
+
+    A curve is shrunk once the strength exceeds its ratio of information to weight. The ratio of an
+    outlier's curve is far from the others, and the criterion can have a maximum for each cluster.
+    Outliers on both sides can dominate every ratio. A gap in the weights then adds a cluster.
+    """
+    medians = []
+    for group, group_ratios in zip(groups, ratios, strict=True):
+        logs = np.sort(np.log(group_ratios))
+        clusters = np.split(logs, np.flatnonzero(np.diff(logs) > _CLUSTER_LOG_GAP) + 1)
+        weight_gap = np.diff(np.sort(np.log(group.weights))).max(initial=0.0)
+        if len(clusters) == 1 and weight_gap > _CLUSTER_LOG_GAP:
+            clusters = [logs - weight_gap, logs]
+        is_split = group.is_smooth and len(clusters) > 1
+        medians.append([float(np.median(cluster)) for cluster in clusters if is_split])
+    return medians
+
+
+def measure_cluster_spreads(cluster_logs: list[list[float]]) -> FloatArray:
+    """Return how far each group's lowest cluster is below its highest, which sets the mean."""
+    return np.array([logs[-1] - logs[0] if logs else 0.0 for logs in cluster_logs])
 
 
 class StrengthSearch:
@@ -44,10 +72,26 @@ class StrengthSearch:
     ) -> Criterion:
         """Return the local maximum `best`, or a higher one. `start` shrinks no credibility term."""
         for logs in self._list_starts(start, is_smooth):
-            other = self.find_local_maximum(logs, best)
-            if other and other.value < best.value - CRITERION_TOLERANCE:
-                best = other
+            best = self._choose_higher_maximum(best, logs)
         return best
+
+    def search_clusters(self, best: Criterion, cluster_logs: list[list[float]]) -> Criterion:
+        """Return `best`, or a higher maximum from a start with one strength at a lower cluster.
+
+        A higher strength gains only the logarithm of the prior, and a round's model cannot judge it
+        once an outlier is saturated.
+        """
+        for index, group_logs in enumerate(cluster_logs):
+            for log in group_logs:
+                if log < best.logs[index]:
+                    logs = best.logs.copy()
+                    logs[index] = log
+                    best = self._choose_higher_maximum(best, logs)
+        return best
+
+    def _choose_higher_maximum(self, best: Criterion, logs: FloatArray) -> Criterion:
+        other = self.find_local_maximum(logs, best)
+        return other if other and other.value < best.value - CRITERION_TOLERANCE else best
 
     def _list_starts(self, start: FloatArray, is_smooth: Mask) -> list[FloatArray]:
         """Return moment estimates: of all groups, and without each one that has credibility.

@@ -15,7 +15,13 @@ import numpy as np
 from fewround.model.matrices import invert_nearly_diagonal, transform_symmetric
 from fewround.passes.wide.level_sums import FULL_MANTISSA_BITS
 from fewround.programs.newton.credibility_dispersion import FitFigures, estimate_dispersion
-from fewround.programs.newton.strength_search import CRITERION_TOLERANCE, Criterion, StrengthSearch
+from fewround.programs.newton.strength_search import (
+    CRITERION_TOLERANCE,
+    Criterion,
+    StrengthSearch,
+    list_cluster_logs,
+    measure_cluster_spreads,
+)
 from fewround.programs.wide.exact_curvature import ExactCurvature
 from fewround.programs.wide.fisher_scoring import FisherScoring
 from fewround.programs.wide.information import Information
@@ -50,6 +56,7 @@ _ALTERNATION_LIMIT = 20
 _MAXIMUM_GAIN, _MAXIMUM_LOG_STEP = 5.0, 0.5  # of one extrapolation of the log dispersion
 _MINIMUM_LOG_STEP = 0.5  # of strengths toward a maximum at which the model is not valid
 _LOG_DISPERSION_TOLERANCE = 1e-3
+_PENALTY_ROUNDING = 1e-15  # of the criterion, relative to the smooth terms' penalty at the origin
 _TRACE_ROUNDING = 1e-14  # relative, at a strength far above the information
 
 
@@ -283,6 +290,10 @@ class _Likelihood(StrengthSearch):
             other = self.find_local_maximum(logs, min(maxima, key=lambda item: item.value))
             if other and all(abs(other.value - x.value) > _HIGHER_MAXIMUM_MARGIN for x in maxima):
                 maxima += [other] * (other.value < nearest.value + _COMPARED_MAXIMUM_MARGIN)
+        cluster_logs = _list_dense_cluster_logs(objective, self._information)
+        best = min(maxima, key=lambda item: item.value)
+        other = self.search_clusters(best, list(compress(cluster_logs, self._is_estimated)))
+        maxima += [other] * (other.value < best.value - _HIGHER_MAXIMUM_MARGIN)
         values = [item.value for item in maxima]
         for index, item in enumerate(maxima if maxima[1:] and self._information.blocks[1:] else ()):
             values[index] += yield from self._measure_other_factor(item.logs)
@@ -348,6 +359,9 @@ class _Likelihood(StrengthSearch):
         except SingularMatrixError:
             return None
         objective, model = posterior.objective, self._model
+        # Beside an outlier, a strength can be e^50 times that of the origin, and the value cancels.
+        if _PENALTY_ROUNDING * _sum_smooth_penalties(objective, model.origin) > self._dispersion:
+            return None
         point = model.find_minimum(posterior)
         parts = multiply_each_penalty(objective, point)
         products = multiply_solutions(objective, point, parts, posterior.curvature.solve(parts))
@@ -420,6 +434,12 @@ def multiply_each_penalty(objective: WideObjective, point: FloatArray) -> FloatA
     return parts
 
 
+def _sum_smooth_penalties(objective: WideObjective, point: FloatArray) -> float:
+    coefficients = objective.dense.transform @ point[: objective.structure.dense_count]
+    penalties = objective.dense_weights @ coefficients**2
+    return float(penalties @ objective.is_smooth[: len(penalties)])
+
+
 def list_log_limits(objective: WideObjective, information: Information) -> FloatArray:
     """Return the lower and the upper limit of each log strength."""
     ranges = [_DENSE_STRENGTH_RANGE] * len(objective.dense_groups)
@@ -429,7 +449,10 @@ def list_log_limits(objective: WideObjective, information: Information) -> Float
         is_conditioned = prior.centered is not None and not prior.is_graph
         lowest = _LOWEST_CENTERED_STRENGTH if is_conditioned else _STRENGTH_RANGE[0]
         ranges.append((lowest, _STRENGTH_RANGE[1] * factor))
-    return np.asarray(np.log(ranges) + _average_information(objective, information)[:, None])
+    limits: FloatArray = np.log(ranges) + _average_information(objective, information)[:, None]
+    spreads = measure_cluster_spreads(_list_dense_cluster_logs(objective, information))
+    limits[: len(spreads), 0] -= spreads
+    return limits
 
 
 def estimate_trace_rounding(objective: WideObjective, information: Information) -> FloatArray:
@@ -444,8 +467,19 @@ def _average_information(
     average: Callable[[FloatArray], Any] = np.mean,
 ) -> FloatArray:
     """Return the log information of each strength's coefficients, per unit of their weights."""
-    inverse = invert_nearly_diagonal(objective.dense.transform)
-    dense = np.maximum(transform_symmetric(information.dense, inverse).diagonal(), 1e-250)
-    averages = [average(dense[group.indices] / group.weights) for group in objective.dense_groups]
+    averages = map(average, _list_dense_ratios(objective, information))
     sizes = (len(item.design_indices) for item, _ in objective.shrunk_terms)
     return np.log([*averages, *(information.total_weight / size for size in sizes)])
+
+
+def _list_dense_ratios(objective: WideObjective, information: Information) -> list[FloatArray]:
+    """Return the information per unit of weight of each dense group's coefficients."""
+    inverse = invert_nearly_diagonal(objective.dense.transform)
+    dense = np.maximum(transform_symmetric(information.dense, inverse).diagonal(), 1e-250)
+    return [dense[group.indices] / group.weights for group in objective.dense_groups]
+
+
+def _list_dense_cluster_logs(
+    objective: WideObjective, information: Information
+) -> list[list[float]]:
+    return list_cluster_logs(objective.dense_groups, _list_dense_ratios(objective, information))
