@@ -27,6 +27,22 @@ Its delay is the job's delay, so a timeout is the model's transient result, and 
 A backlog's earlier deliveries never had a snapshot. Their records now keep the ids that they removed and the row counts of the blocks that they added,
 from which `delivery_steps.py` derives each one's change. That also tells which delivery of a backlog has removed a file.
 
+## Which deliveries are diluted
+
+The leader has only the row counts of each step, and a restatement beside other changes can have the same counts as a merge. A retained file can be judged exactly, but an estimate
+holds a small correct file for its noise. So weak evidence suffices to read the files, and an estimate needs more. Blocks that a revert has restored are not that revert's own.
+
+| The steps that replaced its files | Retained files | Files that are gone |
+|---|---|---|
+| Left over twice the rows of the whole delivery | Judged | Estimated |
+| Added a file of over twice the replaced rows, and either removed other files or added no small ones that could be the restatement | Judged | Estimated |
+| Added such a file beside a possible restatement, and removed nothing else | Judged | Count as restated |
+| Rewrote them with more other rows into files of about their size | Judged | Count as restated |
+
+Each row has a second history with the same counts. In the first two, a correct small file that was overwritten beside a large new one needs an acceptance: if the missed delivery had nothing else,
+or if the next one also removed other rows. In the last two, a merge whose inputs were deleted is judged only by the limits of the merged files. In all four, a retained faulty file
+holds its delivery even if its successor was a correction. Paths would separate some of these histories, but steps and a backlog's records do not have them.
+
 ## Files that are gone
 
 If the files are deleted or invalid, the delivery gets the whole deviation of the files that may have its rows. With a share s of their rows, its ratio is

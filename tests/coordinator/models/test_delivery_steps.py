@@ -73,3 +73,39 @@ def test_restatements_of_the_same_rows_are_one_chain():
         ({"old"}, False, False),
     ]
     assert find_dilutions(steps, 98, 100) == {}
+
+
+@pytest.mark.parametrize(
+    ("added", "other_removed", "expected"),
+    [
+        ([200], [], []),
+        ([200], [30_000], []),
+        ([200, 300], [], []),
+        ([200, 30_000], [], [False]),
+        ([100, 100, 30_000], [], [False]),
+        ([200] * 11, [200] * 10, [False]),
+        ([30_000], [], [True]),
+        ([10, 30_000], [], [True]),
+        ([200, 30_200], [30_000], [True]),
+        ([200, 90_000], [], [True]),
+    ],
+)
+def test_estimate_needs_more_evidence_than_reading(added, other_removed, expected):
+    """`expected` has `is_estimable` of each dilution."""
+    removed = {"small": 200} | {f"old {index}": x for index, x in enumerate(other_removed)}
+    steps = {
+        "missed": Step({"small": 200, "large": 30_000}, {}),
+        "next": Step({f"new {index}": x for index, x in enumerate(added)}, removed),
+    }
+    assert [x.is_estimable for x in find_dilutions(steps, 10**6, 10**6).values()] == expected
+
+
+@pytest.mark.parametrize("is_missed", [False, True])
+def test_restored_block_is_diluted_only_as_that_of_its_own_delivery(is_missed):
+    steps = {"missed": Step({A: 1000}, {})} if is_missed else {}
+    steps |= {
+        "reverted": Step({B: 2000}, {A: 1000}),
+        "revert": Step({A: 1000}, {B: 2000}, restored_ids={A}),
+        "last": Step({C: 3000}, {A: 1000}),
+    }
+    assert list(find_dilutions(steps, 10**6, 10**6)) == ["missed"] * is_missed

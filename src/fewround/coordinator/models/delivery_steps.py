@@ -50,13 +50,21 @@ def _list_ids(packed: bytes) -> list[str]:
 
 def find_successors(step: Step, later: Iterable[Step]) -> dict[str, int]:
     """Return the row count of each block that may have the additions of `step` after `later`."""
-    row_counts, suspect_ids = dict(step.added), set(step.added)
+    return _trace_additions(step, later)[0]
+
+
+def _trace_additions(step: Step, later: Iterable[Step]) -> tuple[dict[str, int], int]:
+    """Return the successors, and the row count of the other blocks that their steps removed."""
+    row_counts, suspect_ids, input_count = dict(step.added), set(step.added), 0
     for item in later:
         if not row_counts.keys().isdisjoint(item.removed):
+            input_count += sum(
+                max(x, 0) for key, x in item.removed.items() if key not in row_counts
+            )
             row_counts = {key: x for key, x in row_counts.items() if key not in item.removed}
             suspect_ids.update(item.added.keys() - item.restored_ids)
         row_counts |= {key: item.added[key] for key in suspect_ids.intersection(item.added)}
-    return row_counts
+    return row_counts, input_count
 
 
 def fill_row_counts(step: Step, row_counts: Mapping[str, int]) -> Step:
@@ -95,33 +103,46 @@ def group_deliveries(
 def find_dilutions(
     steps: Mapping[str, Step], previous_row_count: int, row_count: int
 ) -> dict[str, Dilution]:
-    """Return each delivery whose blocks are now part of far more rows. The blocks have no paths.
+    """Return each delivery whose new blocks may be part of far more rows. They have no paths.
 
-    A correction or a restated month has about as many rows, also beside new files of its own size.
+    The evidence is that its successors have grown, that one of them is large, or that the replacing
+    steps had other inputs. A restatement beside other changes can show either of the last two, so
+    one alone is no basis for an estimate, unless the other successors cannot be a restatement.
     If no worker has had a delivery's files, it counts as an equal share of the deliveries that have
     the same successors.
     """
-    ordered, dilutions = list(steps.values()), {}
-    successors = [find_successors(step, ordered[index + 1 :]) for index, step in enumerate(ordered)]
-    for (name, step), row_counts in zip(steps.items(), successors, strict=True):
+    ordered, dilutions = list(map(_omit_restored_blocks, steps.values())), {}
+    later = list(steps.values())
+    traces = [_trace_additions(step, later[index + 1 :]) for index, step in enumerate(ordered)]
+    successors = [row_counts for row_counts, _ in traces]
+    for name, step, (row_counts, input_count) in zip(steps, ordered, traces, strict=True):
         merged = {key: x for key, x in row_counts.items() if key not in step.added}
         if not (merged_count := sum(merged.values())):
             continue
         replaced_count = sum(x for key, x in step.added.items() if key not in row_counts)
         blocks = [Block(key, "", count) for key, count in step.added.items()]
         share = replaced_count / merged_count
-        is_diluted = (
-            sum(row_counts.values()) > _MAXIMUM_DILUTION * sum(step.added.values())
-            or max(merged.values()) > _MAXIMUM_DILUTION * replaced_count
-        )
+        limit = _MAXIMUM_DILUTION * replaced_count
+        has_grown = sum(row_counts.values()) > _MAXIMUM_DILUTION * sum(step.added.values())
+        has_large_block = max(merged.values()) > limit
+        has_inputs = min(replaced_count + input_count, merged_count) > limit
+        small_count = sum(x for x in merged.values() if x <= limit)
+        may_be_restated = not has_inputs and _MAXIMUM_DILUTION * small_count >= replaced_count
+        is_estimable = has_grown or (has_large_block and not may_be_restated)
+        is_diluted = has_grown or has_large_block or has_inputs
         if UNKNOWN_ROW_COUNT in step.added.values():
             blocks, share = [], 1 / _count_overlaps(merged.keys(), successors)
-            is_diluted = share * _MAXIMUM_DILUTION < 1
+            is_diluted = is_estimable = share * _MAXIMUM_DILUTION < 1
         if is_diluted and share:
             own_count = previous_row_count + share * merged_count
             growth = min(previous_row_count + merged_count, row_count) / own_count
-            dilutions[name] = Dilution(blocks, merged.keys(), share, max(growth, 1.0))
+            dilutions[name] = Dilution(blocks, merged.keys(), share, max(growth, 1.0), is_estimable)
     return dilutions
+
+
+def _omit_restored_blocks(step: Step) -> Step:
+    """A restored block belongs to the delivery that first added it, and is judged with that one."""
+    return step._replace(added={k: x for k, x in step.added.items() if k not in step.restored_ids})
 
 
 def _count_overlaps(block_ids: Set[str], others: Iterable[Iterable[str]]) -> int:

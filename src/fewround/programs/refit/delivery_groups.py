@@ -13,6 +13,7 @@ class Dilution(NamedTuple):
     successor_ids: Set[str]  # of the present blocks that may have its replaced rows
     share: float  # those rows, over theirs
     growth: float  # the rows of the previous snapshot with theirs, over those with only its own
+    is_estimable: bool = True  # False: it may be a restatement, so unreadable `blocks` are ignored
 
     @property
     def block_ids(self) -> frozenset[str]:

@@ -83,7 +83,7 @@ def _measure_groups(
         own = None
         if group.dilution:
             own = yield from _sum_replaced_blocks(steps, group.dilution.block_ids)
-            estimated += [] if own else [(name, group.dilution)]
+            estimated += [(name, group.dilution)] if not own and group.dilution.is_estimable else []
         if not own and group.is_continued:
             values[name] = 0.0
             continue

@@ -38,7 +38,9 @@ def score_diluted_deliveries(
         steps = score_parts(previous, earlier, fit, dilution.blocks, None)
         if dilution.blocks and (own := (yield from run_optional_steps(steps))):
             figures[name + REPLACED_SUFFIX] = own
-        elif blocks := [block for block in new_blocks if block.id in dilution.successor_ids]:
+        elif dilution.is_estimable and (
+            blocks := [block for block in new_blocks if block.id in dilution.successor_ids]
+        ):
             if (key := frozenset(dilution.successor_ids)) not in successors:
                 successors[key] = yield from score_parts(previous, earlier, fit, blocks, None)
             figures[name + ESTIMATED_SUFFIX] = estimate_figures(previous, successors[key], dilution)
@@ -79,11 +81,13 @@ def limit_diluted_means(
 ) -> Steps[Limit]:
     """Return `limit`, that of the new files' means, unless a replaced file breaks it instead.
 
-    It has no value if such a file cannot be read, since no other file shows its mean.
+    It has no value if a merged file cannot be read, since no other file shows its mean.
     """
     for group in groups.values():
         if group.dilution and group.dilution.blocks:
             own = yield from run_optional_steps(limit_column_means(design, group.dilution.blocks))
+            if own is None and not group.dilution.is_estimable:
+                continue
             value = None if own is None or limit.value is None else limit.value + (own.value or 0)
             means = [*limit.means, *(own.means if own else ())]
             limit = replace(create_limit(limit.name, value, limit.bound), means=means)
