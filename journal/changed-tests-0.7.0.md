@@ -69,7 +69,7 @@ An acceptance releases only the blocks of its snapshot, and a removal is judged 
 A diluted delivery has no job of its own, and every delivery has its own rate change:
 
 - The three tests of compactions in `nights/test_undecided_deliveries.py` moved to `nights/test_diluted_deliveries.py`. They require the hold on the diluted delivery, but no history entry for it, since no job fits its snapshot.
-- In `refit/test_delivery_rates.py`, several removals and a changed `where` expected no figure. They now expect that of a real refit, or a null if the files are gone.
+- In `refit/test_delivery_rates.py`, several removals and a changed `where` expected no figure. They now expect that of a real refit. If the files of several removals are gone, each delivery expects the figure of a refit that has all of those removals.
 
 Files that are divided by their claims are one part. So the test of two accepted nights in `refit/test_delivery_parts.py` puts some claim-free rows among the claims, and keeps its verdicts.
 

@@ -27,7 +27,11 @@ from fewround.coordinator.jobs.job_memory import (
     estimate_request_bytes,
 )
 from fewround.coordinator.jobs.levels_cache import LevelsCache, get_cached_request
-from fewround.coordinator.jobs.replaced_blocks import ReplacedBlocks, has_replaced_blocks
+from fewround.coordinator.jobs.replaced_blocks import (
+    ReplacedBlocks,
+    describe_replaced_blocks,
+    has_replaced_blocks,
+)
 from fewround.coordinator.jobs.resumption.exchange_log import ExchangeLog
 from fewround.coordinator.manifests.documents import ExchangeRecord
 from fewround.errors import RefusalError
@@ -122,10 +126,12 @@ class Execution:
             return status
         covered = run.exchange.covered_row_count if run.exchange else 0
         is_queued = run.waits_for_memory or not (run.is_started or run.scan.pending)
+        if (reason := run.delay_reason) and run.job.job_id != self._job.job_id:
+            reason = describe_replaced_blocks(reason)
         return replace(
             status,
-            status="delayed" if run.delay_reason else "queued" if is_queued else "running",
-            reason=run.delay_reason,
+            status="delayed" if reason else "queued" if is_queued else "running",
+            reason=reason,
             progress=Progress(
                 self._phase, self._round_count, covered, self._job.snapshot.row_count
             ),

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from fewround.coordinator.core.block_index import pack_text_ids
 from fewround.coordinator.core.events import ExchangeRequested, JobOpened, ResumeProgram
 from fewround.coordinator.driver import Driver
-from fewround.errors import RefusalError
+from fewround.errors import Reason, RefusalError
 from fewround.protocol.datasets import Snapshot
 from fewround.protocol.exchange import Exchange
 from fewround.store.records import DatasetRecord
@@ -36,6 +36,16 @@ async def find_row_counts(
     positions = index.find_ids(pack_text_ids(block_ids))
     row_counts = index.records["stop"][positions] * (index.holders[positions] != 0)
     return {key: x for key, x in zip(block_ids, row_counts.tolist(), strict=True) if x}
+
+
+def describe_replaced_blocks(reason: Reason) -> Reason:
+    """Return `reason` without the core's message, which names the internal extended snapshot."""
+    message = (
+        "To judge each delivery since the previous result alone, the limits need retained "
+        "files that no answering worker has. Restart or retire the absent workers, and "
+        "repeat the run if it has ended."
+    )
+    return replace(reason, message=message)
 
 
 class ReplacedBlocks:
@@ -64,12 +74,8 @@ class ReplacedBlocks:
         except RefusalError as error:
             if run.has_lost_blocks or error.reason.code == "unreadable_block":
                 return None
-            message = (
-                "To judge each delivery since the previous result alone, the limits need retained "
-                "files that no answering worker has. Restart or retire the absent workers, and "
-                "repeat the run."
-            )
-            raise RefusalError(error.reason.code, message, error.reason.terms) from None
+            reason = describe_replaced_blocks(error.reason)
+            raise RefusalError(reason.code, reason.message, reason.terms) from None
         finally:
             self._driver.close_job(job_id)
             self.job_id = None
