@@ -211,6 +211,51 @@ def test_compaction_of_only_the_small_files(portfolio, rate):
     portfolio.run("--delivery", *paths, exit_code=0 if rate else 3)
 
 
+AMBIGUOUS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restatement has the same row counts"
+)
+
+
+@pytest.mark.parametrize(
+    ("rate", "is_deleted"), [(0, False), (0.6, False), pytest.param(0, True, marks=AMBIGUOUS)]
+)
+def test_rewrite_with_older_files_into_files_of_equal_size(portfolio, rate, is_deleted):
+    old, small = create_rows(1, 6000), create_rows(2, 1500, rate)
+    merged = pd.concat([old, small]).sample(frac=1, random_state=0)
+    portfolio.run(
+        "--delivery", write_files(portfolio, "1", {"1": create_rows(0, 60_000), "a": old})
+    )
+    paths = [
+        write_files(portfolio, "2", {"2": create_rows(3, 30_000), "b": small}),
+        write_files(portfolio, "3", {f"3-{index}": merged[index::5] for index in range(5)}, "ab"),
+    ]
+    if is_deleted:
+        portfolio.client.commit_dataset(portfolio.dataset, delivery=paths)
+        shutil.rmtree(portfolio.root / "_retained")
+    portfolio.run("--delivery", *paths, exit_code=0 if rate else 3)
+
+
+def test_deleted_small_file_that_is_restated_beside_a_large_one_is_published(portfolio):
+    portfolio.client.update_model(portfolio.get_name("a"), mean_bounds={"age": [50, 57]})
+    portfolio.run_delivery("1", create_rows(1, 60_000))
+    for name, remove in [("2", []), ("3", ["late"])]:
+        tables = {name: create_rows(int(name), 20_000), "late": create_rows(int(name) + 2, 200)}
+        path = write_files(portfolio, name, tables, remove)
+        portfolio.client.commit_dataset(portfolio.dataset, delivery=path)
+    shutil.rmtree(portfolio.root / "_retained")
+    portfolio.run("--snapshot", "latest")
+
+
+def test_published_file_that_a_revert_has_restored_is_not_judged_again(portfolio):
+    tables = {"1": create_rows(1, 60_000), "month": create_rows(2, 1000, rate=0.1)}
+    portfolio.run("--delivery", write_files(portfolio, "1", tables))
+    path = write_files(portfolio, "2", {"month": create_rows(2, 2000, rate=0)}, ["month"])
+    portfolio.run("--delivery", path, exit_code=3)
+    portfolio.client.revert_delivery(portfolio.dataset, "2")
+    path = write_files(portfolio, "3", {"month": create_rows(2, 3000)}, ["month"])
+    portfolio.run("--delivery", path)
+
+
 def test_revert_of_a_later_rewrite_restores_the_diluted_rows(portfolio):
     paths = compact_missed_deliveries(portfolio, FAULTY_ROWS["claims"])
     portfolio.client.commit_dataset(portfolio.dataset, delivery=paths)
@@ -308,6 +353,8 @@ def test_run_waits_for_unreachable_retained_files(tmp_path):
         result = portfolio.run("--snapshot", "latest", "--delay-timeout", "1", exit_code=75)["a"]
         assert "need retained files" in result["message"]
         run, job_id = start_delayed_run(portfolio)
+        (job,) = (job for job in client.list_jobs() if job["job_id"] == job_id)
+        assert "need retained files" in job["reason"]["message"]
         client.cancel_job(job_id)
         assert client.wait_for_run(run)["results"][0]["status"] == "failed"
         run, _ = start_delayed_run(portfolio)
