@@ -12,5 +12,5 @@
 - **What remains:** The strengths still have no proof. In about 190 random models with claim-free outliers, the scan gains up to 8 in a few, most with `k=3`, and 77 in one with outliers of 10¹⁰ on both sides, whose fit is unchanged.
   The scan uses the last round's model, so those gains are unconfirmed.
 - **Cost:** A fit with an outlier takes about 30% more CPU time in one process, and one whose curve is no longer flattened can take many more rounds if the outlier is claim-free.
-  Three fits with claim-free outliers of 10⁹ or more, which had ended before, were refused with the remedy `clip()`: one with outliers on both sides, one surface, and one wide fit that had been wrong.
+  Three fits with claim-free outliers of 10⁹ or more, which had ended before, are now refused. One with outliers on both sides, and a wide one that had been wrong, name the outlier. A surface is refused for nearly dependent columns, after three times as long.
 - **Test:** `tests/programs/penalties/test_outlier_strengths.py`.
