@@ -272,3 +272,7 @@ No second developer has checked these.
 - `test_registered_model_waits_for_no_idle_work_and_is_never_evicted` delays its registration, so that [its race](bugs/refits/sums-before-registration.md) always shows.
 
 An independent tester (a model) found that the first two follow their rules, and that the two product tests and the restored scoring job's test above are sound.
+
+## Backlogs in shared storage
+
+- The xfail test of a shared backlog's retained file became seven passing cases in `tests/end_to_end/nights/test_diluted_deliveries.py`, which include its former one.

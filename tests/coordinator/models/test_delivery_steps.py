@@ -109,3 +109,9 @@ def test_restored_block_is_diluted_only_as_that_of_its_own_delivery(is_missed):
         "last": Step({C: 3000}, {A: 1000}),
     }
     assert list(find_dilutions(steps, 10**6, 10**6)) == ["missed"] * is_missed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merge has the same row counts")
+def test_restatement_of_a_whole_delivery_beside_a_large_file_is_not_estimated():
+    steps = {"missed": Step({A: 200}, {}), "next": Step({B: 200, C: 30_000}, {A: 200})}
+    assert not any(x.is_estimable for x in find_dilutions(steps, 10**6, 10**6).values())
