@@ -298,7 +298,13 @@ def test_retry_waits_for_the_failed_night_between_it_and_a_finished_one(director
     assert list(list_blocks(directory)) == [path]
 
 
-@pytest.mark.parametrize(("previous", "later"), [("n1", "n3"), (None, "n3"), ("n1", "march")])
+UNORDERED = pytest.mark.xfail(strict=True, reason="nothing shows which night is the later one")
+
+
+@pytest.mark.parametrize(
+    ("previous", "later"),
+    [("n1", "n3"), (None, "n3"), ("n1", "march"), pytest.param(None, "march", marks=UNORDERED)],
+)
 def test_retry_is_refused_after_a_later_night_that_skipped_it(directory, previous, later):
     def write_night(name, previous):
         with DeliveryWriter(directory, "claims", name, previous=previous) as writer:

@@ -12,8 +12,8 @@ from fewround.protocol.block_table import PackedBlocks
 from fewround.store.records import HeldBlock
 
 _WILDCARD = re.compile(r"[*?]|\[.*", re.DOTALL)
-# An escaped wildcard or a character class, and otherwise a literal bracket.
-_BRACKET = re.compile(r"(\[[\[*?]\]|\[[\w!-]+\])|\[")
+# A character class has no space and no slash. Any other bracket is literal.
+_BRACKET = re.compile(r"(\[!?\]?[^\]\s/]*\])|\[")
 _CURRENT_DIRECTORY = re.compile(r"\A([^/:]+:)?(?:\./)+")
 _MAXIMUM_SEARCH_COUNT = 512  # a search for more literals would be slower than one for their prefix
 _CACHED_PATTERN_COUNT = 16

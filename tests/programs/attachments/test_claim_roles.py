@@ -162,6 +162,17 @@ def test_formula_does_not_multiply_a_count_by_a_tweedie_total():
     models = {"count": fit_frequency(*FREQUENCIES[0]), "cost": cost}
     with pytest.raises(RefusalError, match="may be the total"):
         fewround.fit(ROWS, "I(predict(count) * predict(cost)) ~ 1", models=models)
+    models |= {"mean": fit_severity(*MEAN_COSTS[0]), "old": cost}
+    response = "predict(count) * predict(mean) * (predict(cost) / predict(old))"
+    fewround.fit(ROWS, f"I({response}) ~ 1", models=models)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its family shows no role")
+def test_formula_does_not_multiply_a_count_by_a_gaussian_total():
+    cost = fewround.fit(ROWS, "amount ~ cover", family="gaussian", where="claims > 0")
+    models = {"count": fit_frequency(*FREQUENCIES[0]), "cost": cost}
+    with pytest.raises(RefusalError, match="may be the total"):
+        fewround.fit(ROWS, "I(predict(count) * predict(cost)) ~ 1", models=models)
 
 
 def test_probability_of_a_claim_is_not_the_exposure_of_a_severity():

@@ -229,3 +229,5 @@ def test_column_that_was_always_null_prices_only_nulls(check_query, decimals):
     fit = fewround.fit(rows, "y ~ C(channel, missing='none')")
     table = pa.table({"channel": [None, "web"]})
     check_query(fit.render_sql(decimals=decimals), table, [1.5, math.nan], 1e-3)
+    fit = fewround.fit(rows, "y ~ C(channel, missing='none', fallback='none')")
+    check_query(fit.render_sql(decimals=decimals), table, predict_each_row(fit, table), 1e-7)

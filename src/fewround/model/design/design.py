@@ -254,13 +254,17 @@ def restore_cells(design: Design) -> Design:
     return design if len(terms) == len(design.terms) else replace(design, terms=tuple(terms))
 
 
+def _accepts_every_row(factor: Factor) -> bool:
+    return factor.missing_label is not None and factor.fallback_index is not None
+
+
 def add_single_level_terms(design: Design) -> Design:
     """Return `design` with a term for each factor of one level, which restricts the priced rows."""
     used = {index for term in design.terms for index in term.factor_indices}
     terms = tuple(
         Term(name=item.name, factor_indices=(index,), variable_index=None, parameter_indices=(-1,))
         for index, item in enumerate(design.factors)
-        if index not in used and len(item.levels) == 1
+        if index not in used and len(item.levels) == 1 and not _accepts_every_row(item)
     )
     return replace(design, terms=design.terms + terms) if terms else design
 

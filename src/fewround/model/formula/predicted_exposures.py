@@ -1,7 +1,7 @@
 """Refusals of a `predict()` whose exposure would be omitted, or counted twice."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Set
 from itertools import permutations, product
 
 from fewround.errors import RefusalError
@@ -15,6 +15,9 @@ from fewround.model.design.claim_roles import (
 from fewround.model.design.design import Design, Input
 from fewround.model.design.predictions import load_component, read_component
 from fewround.model.families.families import get_family
+
+_COUNT_FAMILIES = frozenset({"poisson", "negative_binomial"})
+_COST_FAMILIES = frozenset({"gamma", "tweedie"})
 
 
 def check_unit_exposure(name: str, design: Design) -> None:
@@ -59,13 +62,14 @@ def check_products(expression: Expression) -> None:
 def check_claim_units(expression: Expression) -> None:
     """Refuse the product of a predicted count and one severity that may not price one claim."""
     multipliers, divisors = _split_product(expression)
-    has_count = _count_predictions(expression, _is_count) > 0
-    if len(multipliers) > 1 and has_count and _count_predictions(expression, _is_cost) == 1:
-        for pair in permutations(map(_list_predictions, multipliers), 2):
-            for count, cost in product(filter(_is_count, pair[0]), filter(_is_cost, pair[1])):
-                check_claim_unit(
-                    *(read_component(str(x.constants[2])).design for x in (count, cost))
-                )
+    has_count = _count_predictions(expression, _COUNT_FAMILIES) > 0
+    powers = {name: _count_predictions(expression, {name}) for name in _COST_FAMILIES}
+    has_one_cost = _count_predictions(expression, _COST_FAMILIES) == 1
+    cost_families = {name for name, power in powers.items() if power > 0}  # others cancel
+    for first, second in permutations(multipliers, 2) if has_count and has_one_cost else ():
+        counts, costs = _list_designs(first, _COUNT_FAMILIES), _list_designs(second, cost_families)
+        for count, cost in product(counts, costs):
+            check_claim_unit(count, cost)
     for factor in (*multipliers, *divisors):
         for argument in () if factor.operator == "predict" else factor.arguments:
             check_claim_units(argument)
@@ -80,22 +84,20 @@ def _split_product(node: Expression) -> tuple[list[Expression], list[Expression]
     return first[0] + multipliers, first[1] + divisors
 
 
-def _count_predictions(node: Expression, is_selected: Callable[[Expression], bool]) -> int:
-    """Return the largest power that the selected predictions have in any summand of `node`."""
+def _count_predictions(node: Expression, families: Set[str]) -> int:
+    """Return the largest power that predictions of `families` have in any summand of `node`."""
     if node.operator == "predict":
-        return int(is_selected(node))
-    counts = [_count_predictions(argument, is_selected) for argument in node.arguments]
+        return int(load_component(node)[0].specification.family in families)
+    counts = [_count_predictions(argument, families) for argument in node.arguments]
     if node.operator == "divide":
         return counts[0] - counts[1]
     return sum(counts) if node.operator == "multiply" else max(counts, default=0)
 
 
-def _is_cost(node: Expression) -> bool:
-    return load_component(node)[0].specification.family in ("gamma", "tweedie")
-
-
-def _is_count(node: Expression) -> bool:
-    return load_component(node)[0].specification.family in ("poisson", "negative_binomial")
+def _list_designs(expression: Expression, families: Set[str]) -> list[Design]:
+    """Return the design of each prediction of `families`, with its exposure."""
+    designs = (read_component(str(x.constants[2])).design for x in _list_predictions(expression))
+    return [design for design in designs if design.specification.family in families]
 
 
 def _list_predictions(expression: Expression) -> list[Expression]:
