@@ -34,7 +34,7 @@ holds a small correct file for its noise. So weak evidence suffices to read the 
 
 | The steps that replaced its files | Retained files | Files that are gone |
 |---|---|---|
-| Left over twice the rows of the whole delivery | Judged | Estimated |
+| Left over twice the rows of the whole delivery, unless the last row applies | Judged | Estimated |
 | Added a file of over twice the replaced rows, and either removed other files or added no small ones that could be the restatement | Judged | Estimated |
 | Added such a file beside a possible restatement, and removed nothing else | Judged | Count as restated |
 | Rewrote them with more other rows into files of about their size | Judged | Count as restated |

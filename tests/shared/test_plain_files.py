@@ -7,6 +7,7 @@ import pytest
 
 from fewround import ClientError, DeliveryWriter, RefusalError
 from tests.support.cluster import wait_until
+from tests.support.object_store import create_error_response
 from tests.support.shared_clusters import (
     FORMULA,
     check_fit,
@@ -113,6 +114,12 @@ def test_only_a_backlog_reads_retained_files_and_a_new_leader_judges_them(
     cluster.client.wait_for_run(cluster.client.submit_run(name, delivery=paths[0]))
     assert store.proxy.count_bytes("/_retained/") == 0
     upload_files(["night=2"])
+    denial = create_error_response(403, "AccessDenied")
+    store.proxy.fault = lambda _, path: denial if "/_retained/" in path.split("?")[0] else None
+    options = [word for path in paths[1:] for word in ("--delivery", path)]
+    refusal = cluster.run_command("dataset", "commit", name, *options, exit_code=3)
+    assert "_retained/" in refusal.stdout
+    store.proxy.reset()
     cluster.client.commit_dataset(name, delivery=paths[1:])
     cluster.restart(cluster.get_leader())
     erase_workers(cluster)

@@ -100,6 +100,12 @@ def test_estimate_needs_more_evidence_than_reading(added, other_removed, expecte
     assert [x.is_estimable for x in find_dilutions(steps, 10**6, 10**6).values()] == expected
 
 
+def test_restatement_of_equal_daily_files_is_not_estimated():
+    days, restated = ({f"{name} {day}": 2000 for day in range(30)} for name in ("old", "new"))
+    steps = {"missed": Step({"old 29": 2000}, {}), "next": Step(restated, days)}
+    assert [x.is_estimable for x in find_dilutions(steps, 10**6, 10**6).values()] == [False]
+
+
 @pytest.mark.parametrize("is_missed", [False, True])
 def test_restored_block_is_diluted_only_as_that_of_its_own_delivery(is_missed):
     steps = {"missed": Step({A: 1000}, {})} if is_missed else {}

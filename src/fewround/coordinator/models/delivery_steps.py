@@ -128,7 +128,9 @@ def find_dilutions(
         has_inputs = min(replaced_count + input_count, merged_count) > limit
         small_count = sum(x for x in merged.values() if x <= limit)
         may_be_restated = not has_inputs and _MAXIMUM_DILUTION * small_count >= replaced_count
-        is_estimable = has_grown or (has_large_block and not may_be_restated)
+        is_rewrite = merged_count <= _MAXIMUM_DILUTION * (replaced_count + input_count)
+        is_estimable = has_grown and (has_large_block or not is_rewrite)
+        is_estimable |= has_large_block and not may_be_restated
         is_diluted = has_grown or has_large_block or has_inputs
         if UNKNOWN_ROW_COUNT in step.added.values():
             blocks, share = [], 1 / _count_overlaps(merged.keys(), successors)
